@@ -14,6 +14,7 @@ import (
 type tally struct {
 	Start, End time.Time // a second has no Start
 	Spans      int64
+	Profiles   int64
 	Unanswered int64
 	P99        time.Duration `json:"ack_p99_ns"`
 	Behind     time.Duration `json:"behind_ns"`

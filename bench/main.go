@@ -20,7 +20,7 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// options are the flags of both benchmarks.
+// options are the flags of all benchmarks.
 type options struct {
 	Variant  string        `default:"reference" help:"The workload's variant; see tracefold load --help."`
 	Rate     int           `default:"500000" help:"Spans per second."`
@@ -31,6 +31,7 @@ type options struct {
 	Binary   string        `type:"existingfile" placeholder:"FILE" help:"The tracefold to use. By default it is built from ./cmd/tracefold."`
 	Tools    string        `type:"existingfile" placeholder:"FILE" help:"The tracefold that runs load and check, if not that one. An older build lacks newer workloads."`
 	Dir      string        `type:"existingdir" placeholder:"DIR" help:"Where to put the scratch directory. Its disk is part of what is measured."`
+	Disk     string        `default:"32GiB" help:"The disk budget of the nodes that are pinned to cores. A tenth of it goes to real traces."`
 	Keep     bool          `help:"Keep the scratch directory, with the logs and the record."`
 
 	scratch string
@@ -39,12 +40,21 @@ type options struct {
 func main() {
 	var cli struct {
 		options
-		Region regionCmd `cmd:"" default:"withargs" help:"Measure a region of tracefold, and check its answers."`
-		Peer   peerCmd   `cmd:"" help:"Measure two tiers of the OpenTelemetry Collector, tuned."`
+		Region   regionCmd   `cmd:"" default:"withargs" help:"Measure a region of tracefold, and check its answers."`
+		Flood    floodCmd    `cmd:"" help:"Offer a region multiples of its clean capacity, which is --rate, and judge what it takes."`
+		Slow     slowCmd     `cmd:"" help:"Send 60% of the clean capacity, which is --rate, while one edge is slow, and judge what the region does."`
+		Death    deathCmd    `cmd:"" help:"Kill a region's leader just before a seal, and judge what the others do."`
+		Throttle throttleCmd `cmd:"" help:"Leave a process a part of its time, as slow does to an edge."`
+		Alert    alertCmd    `cmd:"" help:"Plant failures in a running region, and time how soon a rule on the live counts sees them."`
+		Peer     peerCmd     `cmd:"" help:"Measure two tiers of the OpenTelemetry Collector, tuned."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	command := kong.Parse(&cli, kong.Name("bench"), kong.BindTo(ctx, (*context.Context)(nil)))
+	if name := command.Selected().Name; name == "alert" || name == "throttle" { // they need no binary
+		command.FatalIfErrorf(command.Run())
+		return
+	}
 	command.FatalIfErrorf(cli.inScratch(ctx, func() error { return command.Run(&cli.options) }))
 }
 

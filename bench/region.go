@@ -73,7 +73,7 @@ func (c *regionCmd) Run(ctx context.Context, o *options) error {
 			return err
 		}
 	}
-	result, err := c.check(ctx, o, center, record)
+	result, err := o.check(ctx, center, c.Grace, !c.AllowCoarsened, record)
 	if err != nil {
 		return err
 	}
@@ -98,18 +98,25 @@ func (c *regionCmd) Run(ctx context.Context, o *options) error {
 	return err
 }
 
+// clusterNode is an entry of cluster.json.
+type clusterNode struct {
+	Name, Role, HTTP string
+	PID              int
+	Command          []string
+}
+
+// readNodes returns nothing if the file is not there yet.
+func readNodes(path string) []clusterNode {
+	var file struct{ Nodes []clusterNode }
+	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &file) != nil {
+		return nil
+	}
+	return file.Nodes
+}
+
 // readCluster returns the edges' process ids and HTTP addresses, and a center's URL, or nothing if the file is not there yet.
 func readCluster(path string) (edges []int, addrs []string, center string) {
-	var file struct {
-		Nodes []struct {
-			Role, HTTP string
-			PID        int
-		}
-	}
-	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &file) != nil {
-		return nil, nil, ""
-	}
-	for _, n := range file.Nodes {
+	for _, n := range readNodes(path) {
 		switch n.Role {
 		case "edge":
 			edges, addrs = append(edges, n.PID), append(addrs, n.HTTP)
@@ -143,10 +150,10 @@ func (c checked) String() string {
 }
 
 // check holds the answers to the fidelity gate of 1.1%. Data age is a figure here, and fails only at 180 s.
-func (c *regionCmd) check(ctx context.Context, o *options, center, record string) (result checked, err error) {
-	cmd := command(ctx, o.Tools, "check", "--center", center, "--window", o.Window, "--grace", c.Grace, "--max-error", 0.011, "--max-age", "180s",
-		fmt.Sprint("--deny-coarsened=", !c.AllowCoarsened), "--json", record)
-	cmd.Stdout = nil
+func (o *options) check(ctx context.Context, center string, grace time.Duration, denyCoarsened bool, records ...string) (result checked, err error) {
+	cmd := command(ctx, o.Tools, "check", "--center", center, "--window", o.Window, "--grace", grace, "--max-error", 0.011, "--max-age", "180s",
+		fmt.Sprint("--deny-coarsened=", denyCoarsened), "--json")
+	cmd.Args, cmd.Stdout = append(cmd.Args, records...), nil
 	out, failure := cmd.Output()
 	if err := json.Unmarshal(out, &result); err != nil {
 		return result, fmt.Errorf("the check gave no result: %w", errors.Join(failure, err))

@@ -12,6 +12,11 @@ type window struct {
 	State string
 	Spans int64
 	Bytes int64 `json:"model_bytes"`
+
+	Coarsened   bool
+	Incomplete  []string
+	CountedOnly int64     `json:"counted_only"`
+	AppliedAt   time.Time `json:"applied_at"`
 }
 
 // watcher follows a center's list of windows. Its fields may be read after stop.

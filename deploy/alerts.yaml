@@ -53,6 +53,22 @@ groups:
           summary: "Nodes of {{ $labels.region }} are away."
           runbook_url: docs/guide/runbooks.md#tracefoldedgesaway
 
+      - alert: TracefoldEdgeSpared
+        expr: tracefold_edge_spared == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is so slow that the other edges do its work. `tracefold status` says how slow."
+          runbook_url: docs/guide/runbooks.md#tracefoldedgespared
+
+      - alert: TracefoldBucketBehind
+        expr: time() - max(tracefold_center_bucket_snapshot_seconds) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The center's history is not being copied to its bucket. `tracefold status` says why."
+          runbook_url: docs/guide/runbooks.md#tracefoldbucketbehind
+
       - alert: TracefoldQueriesFailing
         expr: |
           sum by (instance) (rate(tracefold_center_request_seconds_count{code=~"5.."}[5m]))
@@ -80,6 +96,14 @@ groups:
         annotations:
           summary: "A node of {{ $labels.region }} is past 80% of its {{ $labels.of }} limit. Add nodes before the region pushes back."
           runbook_url: docs/guide/runbooks.md#tracefoldnearlimit
+
+      - alert: TracefoldOnlyCounting
+        expr: min by (region) (tracefold_edge_whole_traces_ratio{job="tracefold-edge"}) < 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} is overloaded, and keeps only {{ $value | humanizePercentage }} of its traces whole. The rest are only counted."
+          runbook_url: docs/guide/runbooks.md#tracefoldonlycounting
 
       - alert: TracefoldPushback
         expr: max by (region) (tracefold_edge_pushback{job="tracefold-edge"}) == 1

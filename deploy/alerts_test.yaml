@@ -54,6 +54,18 @@ tests:
         expr: ALERTS
         exp_samples: []
 
+  - name: a bucket fires once its last copy is ten minutes old, until the next at minute 15
+    interval: 1m
+    input_series:
+      - {series: 'tracefold_center_bucket_snapshot_seconds{instance="c1"}', values: 0x14 900x5}
+    promql_expr_test:
+      - {eval_time: 9m, expr: 'ALERTS{alertname="TracefoldBucketBehind", alertstate="firing"}', exp_samples: []}
+      - eval_time: 12m
+        expr: count(ALERTS{alertname="TracefoldBucketBehind", alertstate="firing"})
+        exp_samples:
+          - {labels: '{}', value: 1}
+      - {eval_time: 16m, expr: 'ALERTS{alertname="TracefoldBucketBehind"}', exp_samples: []}
+
   - name: a certificate fires from 60 days before its end, until it is renewed at minute 10
     interval: 1m
     input_series:
@@ -77,6 +89,28 @@ tests:
         expr: count by (alertname, of) (ALERTS{region="r1", alertstate="firing"})
         exp_samples:
           - {labels: '{alertname="TracefoldNearLimit", of="cpu"}', value: 1}
+
+  - name: an edge fires once it has been spared for ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'tracefold_edge_spared{job="tracefold-edge", instance="e1"}', values: 0 1x15}
+    promql_expr_test:
+      - {eval_time: 10m, expr: 'ALERTS{instance="e1", alertstate="firing"}', exp_samples: []}
+      - eval_time: 11m
+        expr: count by (alertname) (ALERTS{instance="e1", alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="TracefoldEdgeSpared"}', value: 1}
+
+  - name: a region that only counts some traces fires, unless that is brief
+    interval: 1m
+    input_series:
+      - {series: 'tracefold_edge_whole_traces_ratio{job="tracefold-edge", region="r1", instance="e1"}', values: 1 0.9 0.9 1 0.4x5}
+    promql_expr_test:
+      - {eval_time: 5m, expr: 'ALERTS{alertstate="firing", region="r1"}', exp_samples: []}
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{region="r1", alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="TracefoldOnlyCounting"}', value: 1}
 
   - name: a node that keeps starting again within one process fires at the third time
     interval: 1m

@@ -82,3 +82,14 @@ The gains are upper bounds from the profiles above, in ns a span at 500,000 span
 | Have intake put the fingerprint's sum into the record, as b28d206d does, but today's sum, so that stored fingerprints stay the same. It saves decoding the draft, and needs a new version of the record | 40 |
 | Have `Fitter.sign` keep a request's sign, as it keeps a server's and a query's, and prefetch the resource that it reads | 40 |
 | Decide `needsFile` from the file first, or once for each string of a profile | 15 |
+
+## What was tried of that
+
+Old and new builds ran side by side on a busy machine. The shard's figure is one pair of runs, and the encoder's two, so they are rough.
+
+| Change | Benchmark | Before | After |
+|---|---|---|---|
+| Eight bytes for each row say its target and its namespace, and whether `noteDirect` has seen it in this window. What is known of rows outlasts the window | `BenchmarkWindow`, ns a span | 1,242 | 1,172 |
+| `Redact` turns a plain text down before it sets the scanner up, and the table of three-letter endings has a bit for each, so it takes 4 kB and not 32 | `BenchmarkPath/reference`, encoding | 620; 592 | 446; 543 |
+
+In the encoder's first pair the other stages also differed by a fifth, so take the second. Together that is about 120 ns, or under 2% of an edge.

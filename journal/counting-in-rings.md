@@ -10,7 +10,7 @@ The regions' rings hold every span, but also every resend, on whichever node it 
 A query goes to the sums, then to the models' counts of one key, and then to the rings. One source answers all of it.
 Joining the models' old windows to the rings' new ones was not tried: the two treat arrays and long values differently, and a graph would change its meaning halfway.
 
-The plan was to answer root spans from the sums. They have no such column, and adding one changes the stored sums and what a model must say of each row. That is not done, so root spans reach only as far as the rings.
+The plan was to answer root spans from the sums. They have no such column, and adding one changes the stored sums and what a model must say of each row. That was a mistake: the tables by operation had the column already. It is now in the totals too, and root spans [come from the sums](running-sums.md#root-spans).
 
 `ValueCounts` could not serve as the second source. It merges a span's key with a resource's, and gives values as text. `KeyCounts` keeps both, and fails if anything is not exact, which includes a total that differs from that of the sums.
 
@@ -79,7 +79,7 @@ It ran on real processes, against its own count of what it sent: resends whole a
 The counts were right or said what they lacked. Credentials, and a key that one edge of each region dropped later, were in no label, filter or comparison. It found W370 and [W371](bugs/W371-marks-missing-in-ring-counts.md).
 
 One difference was left. For a range that begins before a region's first window, the sums divide a rate by the time since that window, and the rings by the whole range.
-The rings may hold spans that ended before that window, so the shorter time could make their rate too high.
+The rings may hold spans that ended before that window, so the shorter time could make their rate too high. They now [leave those out](bugs/W372-what-counting-in-rings-leaves.md), and divide as the sums do.
 
 ## Roles
 

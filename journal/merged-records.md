@@ -1,5 +1,7 @@
 # History past the bound on records
 
+This was the design of release 1672ed94. [Blocks](history.md) have replaced it.
+
 **Problem.** Each window's record is in etcd and in every node's memory, so history ended at 262,144 windows ([A12](bugs/A12-history-cap-silent.md)).
 
 | Way | Verdict |

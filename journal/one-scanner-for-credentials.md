@@ -34,3 +34,5 @@ The fat workload's payloads do have known words, and are scanned whole. The wors
 
 A profile of the fat workload later showed two wastes. The first test compared all prefixes of tokens wherever a known word's ending occurred, and a character had five fields, so the compiler copied it through memory.
 In single runs side by side on the busy machine, removing the first gave 16,651 ns for 24,589, and removing both 15,895 for 20,585. So the second's gain is within the noise. The rest is the scan itself.
+
+[A later change](what-an-edge-still-costs.md#the-fat-variant) spares those payloads the scanner.

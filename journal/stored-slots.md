@@ -1,6 +1,6 @@
 # Owners store their slots, and the commit names a manifest
 
-**This is ported, and not in the product.** The code is [a patch](stored-slots.patch) against c48b7c2d. Its gain has not been measured, and it [gives up some resilience](#what-it-gives-up), so it waits for a benchmark at the full rate.
+**This is ported, and not in the product, but for [the keys](keys-at-their-owners.md), which are most of the bytes.** The code is [a patch](stored-slots.patch) against c48b7c2d. Its gain has not been measured, and it [gives up some resilience](#what-it-gives-up), so it waits for a benchmark at the full rate.
 It passed 32 seeds of the simulation, and a model that had not written it found no fault on real processes. Its change to the simulation's custodian has had no second reader. With etcd's data and every copy of one part lost, that test saw all spans counted, in a window that showed as lost with an untrue reason, and did not trace it.
 
 The design and the figures down to [the port](#the-port) are those of the unreleased commit b28d206d.

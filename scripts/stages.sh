@@ -5,6 +5,7 @@ cores=$(nproc 2>/dev/null || sysctl -n hw.ncpu)
 logs=$(mktemp -d)
 trap 'rm -rf "$logs"' EXIT
 stages=0
+on_the_clock=() computing_only=() # the stages' process groups
 
 # Commands in the background ignore an interrupt, unless each has a process group of its own, to which it is passed on.
 set -m
@@ -18,6 +19,7 @@ stage() {
     ("${@:2}") >"$log" 2>&1 || { verdict=FAILED && echo "$name" >>"$logs/failed"; }
     printf '== %s\n%s\n== %s: %s in %d s\n' "$name" "$(cat "$log")" "$name" $verdict $((SECONDS - began))
   ) </dev/null &
+  if [ "$2" = computing ]; then computing_only+=($!); else on_the_clock+=($!); fi
   [ "$cores" -ge 8 ] || wait
 }
 
@@ -35,7 +37,17 @@ computing() {
   "$@"
 }
 
-await_stages() { wait; }
+# Once no test waits on the real clock, the other stages get every core.
+await_stages() {
+  local allowed group pid
+  if [ "$cores" -ge 16 ] && allowed=$(taskset -cp $$ 2>/dev/null); then
+    for group in "${on_the_clock[@]}"; do wait "$group"; done
+    for group in "${computing_only[@]}"; do
+      for pid in $(pgrep -g "$group"); do taskset -acp "${allowed##* }" "$pid" >/dev/null 2>&1 || true; done # it may have ended
+    done
+  fi
+  wait
+}
 
 report_stages() {
   if [ -f "$logs/failed" ]; then

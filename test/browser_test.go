@@ -67,6 +67,10 @@ func act[T any](b *browser, what string, a chromedp.Action[T]) T {
 	ctx, cancel := context.WithTimeout(b.ctx, patience+time.Second)
 	defer cancel()
 	v, err := chromedp.Run(ctx, a)
+	// On a busy machine, a script can be sent to a page that has just been replaced. It has then not begun to run.
+	for err != nil && strings.Contains(err.Error(), "Cannot find context with specified id") && ctx.Err() == nil {
+		v, err = chromedp.Run(ctx, a)
+	}
 	if err != nil {
 		page, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string](`location.href + "\n" + document.body.innerText`))
 		b.t.Fatalf("%s: %v\n%s", what, err, page)

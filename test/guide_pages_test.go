@@ -95,7 +95,7 @@ func (b codeBlock) pattern() *regexp.Regexp {
 
 func TestEveryBlockOfTheGuideIsRunOrChecked(t *testing.T) {
 	examples := map[string]string{"go": "go/main.go", "js": "node/shop.js", "python": "python/shop.py"}
-	followed := slices.Concat(guideToTheDemo, guideToHosts, guideToKubernetes)
+	followed := slices.Concat(guideToTheDemo, guideToHosts, guideToKubernetes, guideToAlerting)
 	for _, b := range guideBlocks(t) {
 		switch b.kind {
 		case "sh", "sh background", "sh download", "promql", "traceql":

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/notify/notifytest"
 	"tracefold/internal/testenv"
 )
 
@@ -23,11 +24,21 @@ var (
 	guideToHosts   = slices.Concat([]string{"try.md#Install", "deploy.md", "send.md#To a real region"}, guideToSenders,
 		[]string{"operate.md", "runbooks.md", "upgrade.md"})
 	guideToKubernetes = []string{"try.md#Install", "kubernetes.md"}
+	guideToAlerting   = []string{"try.md#Install", "alerting.md"}
 )
 
 func TestTheGuideOnTheDemo(t *testing.T) {
 	if r := newGuideReader(t, guideToTheDemo); r != nil {
 		r.mustRun("ip link set lo up")
+		r.follow()
+	}
+}
+
+func TestTheGuideOnAlerting(t *testing.T) {
+	if r := newGuideReader(t, guideToAlerting); r != nil {
+		r.mustRun("unset -f tracefold") // in a lighter demo, the canary takes minutes to stand out
+		r.mustRun(fmt.Sprintf(`ip link set lo up; prometheus-alertmanager() { unshare -m sh -c '%s' %s "$@"; }`,
+			notifytest.WithTemplates, testenv.Program(t, "prometheus-alertmanager")))
 		r.follow()
 	}
 }

@@ -46,6 +46,10 @@ type kube struct {
 	started int               // pods, each of which gets a new address
 	names   map[string]string // DNS
 	ready   map[string]string // the addresses of the pods that Services use, by name
+	held    string            // the name of a pod that does not start for now, as when its machine is down
+	stopped map[string]bool   // the pods whose node has been told to stop, and that have not been ready since
+	// whenStopping, if set, is called with the lock held when a pod has been added to stopped.
+	whenStopping func()
 }
 
 // inOwnNetwork reports whether the test has a network to itself. If not, it runs the test again in one, with env added.
@@ -70,7 +74,7 @@ func inOwnNetwork(t *testing.T, env ...string) bool {
 }
 
 func startKubernetes(t *testing.T) *kube {
-	k := &kube{system: &system{t: t}, dir: t.TempDir(), names: map[string]string{}, ready: map[string]string{}}
+	k := &kube{system: &system{t: t}, dir: t.TempDir(), names: map[string]string{}, ready: map[string]string{}, stopped: map[string]bool{}}
 	k.client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}, Timeout: 30 * time.Second}
 	t.Cleanup(func() {
 		logs, _ := filepath.Glob(k.path("*.log"))
@@ -187,6 +191,7 @@ type pod struct {
 		SecurityContext struct{ RunAsUser int }
 		Account         string `json:"serviceAccountName"`
 		Containers      [1]struct {
+			Image   string
 			Command []string
 			Env     []struct {
 				Name, Value string
@@ -254,10 +259,33 @@ func (k *kube) mount(p pod) (root string) {
 	return root
 }
 
+// missingImage cannot be pulled. Any other image has the binary that is being tested.
+const missingImage = "tracefold:missing"
+
+// pull reports whether a pod can start before it is deleted.
+func (k *kube) pull(ctx context.Context, p pod) bool {
+	for path := coreAPI + "pods/" + p.Metadata.Name; ; {
+		var held bool
+		if k.locked(func() { held = k.held == p.Metadata.Name }); !held && p.Spec.Containers[0].Image != missingImage {
+			return true
+		}
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
+			return false
+		}
+		if _ = k.call("GET", path, "", &p); p.Metadata.DeletionTimestamp != "" { // after an error it asks again
+			_ = k.call("DELETE", path+"?gracePeriodSeconds=0", "", nil) // the test waits for that
+			return false
+		}
+	}
+}
+
 // runPod does what a kubelet would, until the pod is deleted. A process that ends by itself fails the test.
 func (k *kube) runPod(ctx context.Context, p pod) {
 	name, container, path := p.Metadata.Name, p.Spec.Containers[0], coreAPI+"pods/"+p.Metadata.Name
 	k.must(k.call("POST", path+"/binding", `{"metadata": {"name": "`+name+`"}, "target": {"name": "machine"}}`, nil))
+	if !k.pull(ctx, p) {
+		return
+	}
 	root, ip, network := k.mount(p), "", exec.Command("unshare", "-n", "sleep", "infinity")
 	k.locked(func() { k.started++; ip = fmt.Sprint("10.244.0.", 1+k.started) })
 	k.spawn(name, network)
@@ -273,6 +301,8 @@ func (k *kube) runPod(ctx context.Context, p pod) {
 		}
 		return cmd
 	}
+	script := inPod(nil) // which stands in for kubectl exec
+	k.write(k.path("exec", name), fmt.Appendf(nil, "#!/bin/sh\nexec env -i '%s' PATH=/usr/bin:$PATH '%s' \"$@\"\n", strings.Join(script.Env, "' '"), strings.Join(script.Args, "' '")))
 	process, probe := inPod(container.Command), ""
 	ended := k.spawn(name, process)
 	for _, port := range container.Ports {
@@ -288,7 +318,12 @@ func (k *kube) runPod(ctx context.Context, p pod) {
 				ready = "True"
 			}
 		}
-		k.locked(func() { k.ready[name] = map[string]string{"True": ip}[ready] })
+		k.locked(func() {
+			if k.ready[name] = ""; ready == "True" {
+				k.ready[name] = ip
+				delete(k.stopped, name)
+			}
+		})
 		_ = k.call("PATCH", path+"/status", `{"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": "`+ready+`"}]}}`, &struct{ Metadata any }{&p.Metadata})
 		select {
 		case <-ended:
@@ -305,6 +340,11 @@ func (k *kube) runPod(ctx context.Context, p pod) {
 	k.run("nsenter", "-t", holder, "-n", "bash", "-c", fmt.Sprint(": </dev/tcp/127.0.0.1/", container.Ports[0].ContainerPort)) // as a port-forward connects
 	hook := inPod(container.Lifecycle.PreStop.Exec.Command)
 	<-k.spawn(name, hook)
+	k.locked(func() {
+		if k.stopped[name] = true; k.whenStopping != nil {
+			k.whenStopping()
+		}
+	})
 	_ = process.Process.Signal(syscall.SIGTERM)
 	if <-ended; ctx.Err() == nil && (!hook.ProcessState.Success() || !process.ProcessState.Success()) {
 		k.t.Errorf("the hook of %s ended with %v, and the node with %v", name, hook.ProcessState, process.ProcessState)

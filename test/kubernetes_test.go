@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -27,8 +28,8 @@ import (
 
 // helm lints the chart with some values, and installs or upgrades a release with them.
 func (k *kube) helm(release string, replicas int, values ...string) {
-	values = append(values, fmt.Sprint("replicas=", replicas), "image=tracefold:test", "centers={center.tracefold.svc:7403}", "env[0].name=GOMAXPROCS",
-		fmt.Sprintf("config.window=%s,config.grace=%s,config.memory_bytes=1GiB,config.disk_bytes=4GiB", window, grace))
+	values = append([]string{fmt.Sprint("replicas=", replicas), "image=tracefold:test", "centers={center.tracefold.svc:7403}", "env[0].name=GOMAXPROCS",
+		fmt.Sprintf("config.window=%s,config.grace=%s,config.memory_bytes=1GiB,config.disk_bytes=4GiB", window, grace)}, values...)
 	common := []string{"../deploy/chart", "--kubeconfig", k.path("kubeconfig"), "-n", "tracefold", "--set", strings.Join(values, ","), "--set-string", "env[0].value=2"}
 	k.run(append([]string{"helm", "lint", "--strict"}, common...)...)
 	k.run(append([]string{"env", "HELM_CACHE_HOME=" + k.dir, "KUBECACHEDIR=" + k.dir, "helm", "upgrade", "--install", release}, common...)...)
@@ -163,11 +164,48 @@ func TestTheChartScalesAndRestartsUnderLoadWithExactCounts(t *testing.T) {
 		})
 	}
 
+	// From here on, no group may have two nodes down.
+	k.locked(func() {
+		clear(k.stopped)
+		k.whenStopping = func() {
+			for _, group := range []string{"oslo", "center"} {
+				if down := slices.DeleteFunc(slices.Collect(maps.Keys(k.stopped)), func(pod string) bool { return !strings.HasPrefix(pod, group) }); len(down) > 1 {
+					t.Errorf("%v are down at once", down)
+				}
+			}
+		}
+	})
 	old := k.readyPods("")
-	scale(3, 3, "updateStrategy=RollingUpdate", "podAnnotations.restarted=once")
+	scale(3, 3, "image="+missingImage)
+	k.until("an image that is missing has stopped the update at one pod of each group", func() bool {
+		return len(slices.DeleteFunc(k.pods(), func(p pod) bool { return p.Spec.Containers[0].Image != missingImage })) == 2
+	})
+	for _, release := range []string{"center", "oslo"} {
+		k.run("env", "HELM_CACHE_HOME="+k.dir, "KUBECACHEDIR="+k.dir, "helm", "rollback", release, "--kubeconfig", k.path("kubeconfig"), "-n", "tracefold")
+	}
+	settled(3, 3)
+	if kept := slices.DeleteFunc(k.readyPods(""), func(ip string) bool { return !slices.Contains(old, ip) }); len(kept) != 4 {
+		t.Errorf("an update that failed and was rolled back left %d of 6 pods alone, want 4", len(kept))
+	}
+
+	// The controller stops the first pod of an update although another is down.
+	old = k.readyPods("")
+	k.locked(func() { k.held = "oslo-0" })
+	k.must(k.call("DELETE", coreAPI+"pods/oslo-0", "", nil))
+	k.until("the region lists oslo-0 as down", func() bool {
+		var s edge.Status
+		return status.GetJSON(t.Context(), edge.StatusPath, &s) == nil && slices.ContainsFunc(s.Nodes, func(n link.Node) bool { return n.Name == "oslo-0" && !n.Up })
+	})
+	scale(3, 3, "image=tracefold:next")
+	k.until("oslo-2 waits for it", func() bool { return strings.Contains(k.log("oslo-2"), "This pod stays until oslo-0 is back") })
+	k.locked(func() { // oslo-2 waits until it has joined, which is a moment before it is ready
+		k.held = ""
+		delete(k.stopped, "oslo-0")
+	})
 	k.until("every pod has been replaced", func() bool {
+		updated := !slices.ContainsFunc(k.pods(), func(p pod) bool { return p.Spec.Containers[0].Image != "tracefold:next" })
 		now := k.readyPods("")
-		return len(now) == 6 && !slices.ContainsFunc(now, func(ip string) bool { return slices.Contains(old, ip) })
+		return updated && len(now) == 6 && !slices.ContainsFunc(now, func(ip string) bool { return slices.Contains(old, ip) })
 	})
 	settled(3, 3)
 	if log := k.log("oslo-0"); strings.Count(log, "waiting for DNS") < 2 || strings.Contains(log, "is drained") {

@@ -15,6 +15,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/center/recent"
 	"tracefold/internal/center/webui"
 	"tracefold/internal/link"
 	"tracefold/internal/span"
@@ -24,6 +25,7 @@ import (
 type stage struct {
 	*querytest.Center
 	*browser
+	live  *recent.Store
 	url   string
 	start time.Time // of minute 0; the minute `played` is the present one
 
@@ -43,7 +45,8 @@ func stageWith(t *testing.T, cfg ledger.Config) *stage {
 	t.Parallel()
 	s := &stage{browser: newBrowser(t), Center: querytest.New(t, cfg), start: time.Now().Truncate(time.Minute).Add(-played * time.Minute)}
 	mux := http.NewServeMux()
-	webui.Mount(mux, s.Engine, nil)
+	s.live = recent.New(1 << 24)
+	webui.MountLive(mux, s.Engine, nil, s.live)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wait := s.slow.Load(); wait != nil && r.URL.Path == "/ui/api/services" {
 			<-*wait

@@ -154,7 +154,8 @@ func TestPprofRecallAndOwnMetrics(t *testing.T) {
 		}
 	})
 	t.Run("the alerts and the dashboard name only metrics that exist", func(t *testing.T) {
-		served := "\nup 1\n" + fetch(t, s.center+"/metrics") + fetch(t, "http://"+s.regions[0].Nodes[0].HTTP+"/metrics")
+		// Only a center with a bucket has the second, and TestACenterIsRebuiltFromSeaweedFS asks for it.
+		served := "\nup 1\n" + bucketMetric + " 1\n" + fetch(t, s.center+"/metrics") + fetch(t, "http://"+s.regions[0].Nodes[0].HTTP+"/metrics")
 		for _, text := range deployedQueries(t) {
 			expr, err := parser.NewParser(parser.Options{}).ParseExpr(strings.ReplaceAll(text, "$__rate_interval", "1m"))
 			if err != nil {
@@ -216,7 +217,7 @@ func deployedQueries(t *testing.T) (all []string) {
 
 func TestAlertRules(t *testing.T) {
 	testenv.Program(t, "promtool")
-	for _, args := range []string{"check config --syntax-only prometheus.yaml", "check rules alerts.yaml", "test rules alerts_test.yaml"} {
+	for _, args := range []string{"check config --syntax-only prometheus.yaml", "check rules alerts.yaml live-alerts.yaml", "test rules alerts_test.yaml"} {
 		cmd := exec.Command("promtool", strings.Fields(args)...)
 		cmd.Dir = "../deploy"
 		output(t, cmd)

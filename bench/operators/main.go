@@ -30,8 +30,10 @@ type options struct {
 	Think     time.Duration  `default:"1s" help:"The mean pause between an answer and the operator's next request."`
 	Range     time.Duration  `default:"1h" help:"How far back they look."`
 	Routes    *regexp.Regexp `default:"." help:"Ask only the routes whose names match."`
+	Heavy     bool           `help:"Ask the heavy routes in place of the others."`
 	Services  []string       `default:"busiest,rare,random" enum:"busiest,rare,random" help:"Which services they ask about, in equal shares."`
 	Timeout   time.Duration  `default:"35s" help:"When to give up on a node, and try the next."`
+	Each      bool           `help:"Also print a line for each request: its end, class, route, service, milliseconds and error."`
 }
 
 func main() {
@@ -46,7 +48,7 @@ func main() {
 }
 
 func (o *options) play(ctx context.Context) (*results, error) {
-	chosen := slices.DeleteFunc(slices.Clone(routes), func(r route) bool { return !o.Routes.MatchString(r.name) })
+	chosen := slices.DeleteFunc(slices.Clone(routes), func(r route) bool { return !o.Routes.MatchString(r.name) || o.Heavy != (r.class == heavy) })
 	if len(chosen) == 0 {
 		return nil, errors.New("no route matches")
 	}
@@ -65,7 +67,7 @@ func (o *options) play(ctx context.Context) (*results, error) {
 	defer stop()
 	var all sync.WaitGroup
 	all.Go(func() { s.follow(asking, first) })
-	r := &results{rows: map[[2]string]*row{}}
+	r := &results{rows: map[[2]string]*row{}, each: o.Each}
 	for i := range o.Operators {
 		op := &operator{client: first, scene: s}
 		op.node = i

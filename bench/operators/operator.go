@@ -153,6 +153,7 @@ func (o *operator) ask(ctx context.Context, r route, which string, into *results
 	if strings.Contains(r.path, "$trace") && o.trace == "" {
 		return
 	}
+	const day = 24 * 60 * 60
 	service, to, reach := o.service(which), o.end.Load(), int64(o.Range.Seconds())
 	if !strings.Contains(r.path, "$service") && !strings.Contains(r.path, "$quoted") {
 		which = "-"
@@ -160,7 +161,8 @@ func (o *operator) ask(ctx context.Context, r route, which string, into *results
 	path := os.Expand(r.path, func(name string) string {
 		return url.QueryEscape(map[string]string{
 			"service": service, "quoted": strings.Trim(strconv.Quote(service), `"`), "trace": o.trace,
-			"from": fmt.Sprint(to - reach), "onset": fmt.Sprint(to - reach/3), "to": fmt.Sprint(to),
+			"from": fmt.Sprint(to - reach), "onset": fmt.Sprint(to - reach/3), "to": fmt.Sprint(to), "reach": fmt.Sprint(reach),
+			"week": fmt.Sprint(to - 7*day), "year": fmt.Sprint((to/day - 365) * day), "today": fmt.Sprint((to/day + 1) * day),
 		}[name])
 	})
 	began := time.Now()

@@ -30,6 +30,7 @@ type row struct {
 type results struct {
 	mu   sync.Mutex
 	rows map[[2]string]*row
+	each bool // print every outcome too
 }
 
 // total sorts the rows of classes after those of routes.
@@ -38,6 +39,9 @@ const total = "~ "
 func (r *results) add(asked route, which string, o outcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.each {
+		fmt.Printf("%s\t%s\t%s\t%s\t%d\t%v\n", time.Now().UTC().Format(time.TimeOnly), asked.class, asked.name, which, o.took.Milliseconds(), o.err)
+	}
 	for _, key := range [][2]string{{asked.name, which}, {total + string(asked.class), "all"}} {
 		sum := cmp.Or(r.rows[key], new(row))
 		r.rows[key] = sum

@@ -17,6 +17,8 @@ const (
 	oneService  class = "one service"
 	searches    class = "traces"
 	allServices class = "all services"
+	history     class = "one service, a week or a year"
+	heavy       class = "heavy" // these have no target; they show whether the others keep theirs
 )
 
 // route is a kind of request. An operator fills in its $variables.
@@ -32,6 +34,8 @@ const (
 	period   = "from=$from&to=$to"
 	subject  = "service=$service&" + period
 	compared = "service=$service&from=$onset&to=$to&base_from=$from&base_to=$onset"
+	week     = "service=$service&from=$week&to=$to"
+	year     = "service=$service&from=$year&to=$to"
 	calls    = `rate(traces_spanmetrics_calls_total{service="$service"}[5m])`
 	latency  = `rate(traces_spanmetrics_latency{service="$service"}[5m])`
 )
@@ -47,6 +51,7 @@ var routes = []route{
 	{"ui-overview-services", allServices, "/ui/api/services?" + period, "rows"},
 	{"ui-overview-changes", allServices, "/ui/api/changes?" + period, "changes"},
 	{"ui-windows", oneService, "/ui/api/windows?" + subject, "strips"},
+	{"ui-changes", oneService, "/ui/api/changes?" + subject, "changes"},
 	{"ui-charts", oneService, "/ui/api/series?" + subject, "regions"},
 	{"ui-operations", oneService, "/ui/api/breakdown?by=operation&" + subject, "rows"},
 	{"ui-callers", oneService, "/ui/api/breakdown?by=caller&" + subject, "rows"},
@@ -65,14 +70,46 @@ var routes = []route{
 	promQL("p99-by-operation", `histogram_quantile(0.99, sum by (span_name) (`+latency+`))`),
 	promQL("heat-map", `sum(`+latency+`)`),
 
+	rule("errors", `sum by (service) (rate(traces_spanmetrics_calls_total{status_code="STATUS_CODE_ERROR"}[5m])) / sum by (service) (rate(traces_spanmetrics_calls_total[5m]))`),
+	rule("graph", `sum by (client, server) (rate(traces_service_graph_request_total[5m]))`),
+	rule("p99", `histogram_quantile(0.99, sum by (service) (rate(traces_spanmetrics_latency[5m])))`),
+
+	traceQL("errors", oneService, `{resource.service.name="$service" && status=error} | rate() by (name)`),
+	traceQL("p99", oneService, `{resource.service.name="$service"} | quantile_over_time(duration, 0.99)`),
+	traceQL("roots", allServices, `{nestedSetParent<0} | rate()`),
+
+	{"jaeger-graph", allServices, "/api/dependencies?endTs=${to}000&lookback=${reach}000", "data"},
 	{"jaeger-services", allServices, "/api/services", "data"},
 	{"jaeger-operations", oneService, "/api/operations?service=$service", "data"},
 	{"jaeger-traces", searches, "/api/traces?limit=20&service=$service&start=${from}000000&end=${to}000000", "data"},
+
+	{"week-operations", history, "/tracefold/v1/operations?" + week, "operations"},
+	{"week-charts", history, "/ui/api/series?" + week, "regions"},
+	{"year-edges", history, "/tracefold/v1/edges?" + year, "edges"},
+	{"year-charts", history, "/ui/api/series?" + year, "regions"},
+	{"year-p99", history, "/api/v1/query_range?start=$year&end=$today&step=86400&query=" +
+		escaped(`histogram_quantile(0.99, sum(rate(traces_spanmetrics_latency{service="$service"}[1d])))`), "data.result"},
+
+	{"heavy-edges", heavy, "/tracefold/v1/edges?" + period, "edges"},
+	// Each of these leaves out another service, so that they share no work.
+	{"heavy-operations", heavy, "/api/v1/query?query=" + escaped(`topk(5, histogram_quantile(0.99, sum by (service, span_name) (rate(traces_spanmetrics_latency{service!="$service"}[10m]))))`), "data.result"},
+	{"heavy-graph", heavy, "/api/v1/query_range?start=$from&end=$to&step=60&query=" + escaped(`sum by (region) (rate(traces_service_graph_request_total{client!="$service"}[5m])) > 0`), "data.result"},
+}
+
+func rule(name, query string) route {
+	return route{"rule-" + name, allServices, "/api/v1/query?query=" + escaped(query), "data.result"}
+}
+
+func traceQL(name string, c class, query string) route {
+	return route{"traceql-" + name, c, "/tempo/api/metrics/query_range?start=$from&end=$to&step=60s&q=" + escaped(query), "series"}
+}
+
+func escaped(query string) string {
+	return strings.ReplaceAll(url.QueryEscape(query), "%24service", "$quoted")
 }
 
 func promQL(name, query string) route {
-	escaped := strings.ReplaceAll(url.QueryEscape(query), "%24service", "$quoted")
-	return route{"promql-" + name, oneService, "/api/v1/query_range?start=$from&end=$to&step=60&query=" + escaped, "data.result"}
+	return route{"promql-" + name, oneService, "/api/v1/query_range?start=$from&end=$to&step=60&query=" + escaped(query), "data.result"}
 }
 
 // items returns the list of a well-formed answer. Those of a pprof are nil.

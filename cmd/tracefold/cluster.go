@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"tracefold/internal/center/bucket"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
 	"tracefold/internal/tools/cluster"
@@ -28,12 +29,22 @@ type settingsFlags struct {
 	MemoryBytes config.Bytes  `help:"Memory budget of each node (default: half the machine's, at most 2 GiB a core)."`
 	DropKeys    []string      `help:"Attribute keys to drop at intake."`
 	Dimension   []string      `placeholder:"KEY" help:"Keep exact counts and percentiles by this attribute too, such as a tenant."`
+	Bucket      string        `placeholder:"URL" help:"Keep the center's history in this S3 bucket, as https://HOST/NAME. The center takes its keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+
+	Receivers receiverFlags `embed:""`
+}
+
+// receiverFlags are the addresses to which a center sends. Their further settings are in its file.
+type receiverFlags struct {
+	RemoteWrite  string   `placeholder:"URL" help:"Send span metrics to this remote write URL of a Prometheus or Mimir."`
+	Alertmanager []string `placeholder:"URL" help:"Post each detected change to this Alertmanager. Repeat it for each of a cluster."`
 }
 
 func (f settingsFlags) settings() config.Node {
 	return config.Node{
 		Window: f.Window, Grace: f.Grace, LinkRate: f.Link, SpoolBytes: f.SpoolBytes,
-		DiskBytes: f.DiskBytes, MemoryBytes: f.MemoryBytes, DropKeys: f.DropKeys, Dimensions: f.Dimension,
+		DiskBytes: f.DiskBytes, MemoryBytes: f.MemoryBytes, DropKeys: f.DropKeys, Dimensions: f.Dimension, Bucket: f.Bucket,
+		RemoteWrite: config.RemoteWrite{URL: f.Receivers.RemoteWrite}, Alertmanager: config.Alertmanager{URLs: f.Receivers.Alertmanager},
 	}
 }
 
@@ -54,6 +65,9 @@ type clusterUpCmd struct {
 // with runs fn while the cluster is up. A signal to stop is no error.
 func (c *clusterUpCmd) with(ctx context.Context, fn func(context.Context, *cluster.Running) error) error {
 	self, err := os.Executable()
+	if err == nil && c.Settings.Bucket != "" {
+		_, err = bucket.KeysFromEnvironment()
+	}
 	if err != nil {
 		return err
 	}

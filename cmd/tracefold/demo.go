@@ -21,6 +21,8 @@ func init() {
 type demoCmd struct {
 	Rate     float64       `default:"5000" help:"Spans a second in each region."`
 	Incident time.Duration `default:"1m" help:"How long after the start an incident begins."`
+
+	Receivers receiverFlags `embed:""`
 }
 
 func (c *demoCmd) Run(ctx context.Context) error {
@@ -35,7 +37,7 @@ func (c *demoCmd) Run(ctx context.Context) error {
 	// Short windows put data on the page within seconds. Without a budget, each node would plan on the whole disk.
 	// The center's budget keeps the traces and profiles from before the incident for about an hour.
 	up := clusterUpCmd{Dir: dir, Regions: 2, Edges: 3, Centers: 1, centerDiskBytes: 4 << 30, Settings: settingsFlags{
-		Window: 5 * time.Second, Grace: 10 * time.Second, Link: config.DefaultLinkRate, DiskBytes: 1 << 30,
+		Window: 5 * time.Second, Grace: 10 * time.Second, Link: config.DefaultLinkRate, DiskBytes: 1 << 30, Receivers: c.Receivers,
 	}}
 	up.ingest, up.ui = cluster.Host{OTLPGRPC: "127.0.0.1:4317", HTTP: "127.0.0.1:4318"}, "127.0.0.1:7400"
 	return up.with(ctx, func(ctx context.Context, _ *cluster.Running) error {

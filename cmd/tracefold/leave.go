@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/tools/kubernetes"
 )
 
@@ -18,7 +19,7 @@ func init() {
 
 type leaveCmd struct {
 	Config       string `required:"" help:"The configuration file of the running node that is to leave."`
-	IfScaledDown bool   `help:"Do nothing unless the node is a Kubernetes pod, and its StatefulSet has shrunk to go on without it."`
+	IfScaledDown bool   `help:"For a Kubernetes pod that is about to stop: leave only if its StatefulSet has shrunk to go on without it. Otherwise wait while another of its pods is away, for up to five minutes."`
 }
 
 func (c *leaveCmd) Run(ctx context.Context) error {
@@ -26,18 +27,21 @@ func (c *leaveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.IfScaledDown {
-		away, err := kubernetes.ScaledAway(ctx, cfg.Name)
-		for tries := 1; err != nil && tries < 5 && clock.Sleep(ctx, time.Second); tries++ {
-			away, err = kubernetes.ScaledAway(ctx, cfg.Name)
-		}
-		if !away {
-			return err
-		}
-	}
 	remote, err := node.Dial(cfg)
 	if err != nil {
 		return err
+	}
+	if c.IfScaledDown {
+		pods, err := kubernetes.Pods(ctx, cfg.Name)
+		for tries := 1; err != nil && tries < 5 && clock.Sleep(ctx, time.Second); tries++ {
+			pods, err = kubernetes.Pods(ctx, cfg.Name)
+		}
+		if len(pods) == 0 { // the whole group stops, and every pod keeps its place
+			return err
+		} else if slices.Contains(pods, cfg.Name) {
+			awaitPods(ctx, pods, remote.Upgrade)
+			return nil
+		}
 	}
 	first, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
@@ -52,6 +56,32 @@ func (c *leaveCmd) Run(ctx context.Context) error {
 		}
 		return remote.Duties(ctx, cfg.Name)
 	})
+}
+
+// podsWait bounds awaitPods, so that a pod which never returns only slows a rolling update.
+const podsWait = 5 * time.Minute
+
+// awaitPods returns once none of some pods is away. A rolling update waits for the pods that it has replaced, but stops the next one
+// even if another is down, and that could be the second voter of three. A node that cannot tell is of no use to its group, so it does not wait.
+func awaitPods(ctx context.Context, pods []string, ask func(context.Context) (coord.Upgrade, error)) {
+	ctx, cancel := context.WithTimeout(ctx, podsWait)
+	defer cancel()
+	for last := ""; ; {
+		try, cancel := context.WithTimeout(ctx, commandTimeout)
+		group, err := ask(try)
+		cancel()
+		away := slices.IndexFunc(group.Nodes, func(n coord.NodeBuild) bool { return n.Away && slices.Contains(pods, n.Name) })
+		if err != nil || away < 0 {
+			return
+		}
+		if name := group.Nodes[away].Name; name != last {
+			fmt.Printf("This pod stays until %s is back.\n", name)
+			last = name
+		}
+		if !clock.Sleep(ctx, time.Second) {
+			return
+		}
+	}
 }
 
 // awaitDrained prints a draining node's duties as they change, until there are none.

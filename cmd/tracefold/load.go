@@ -36,6 +36,7 @@ type loadCmd struct {
 	Rate     float64 `group:"Workload" default:"500000" help:"Spans per second in each region."`
 	Seed     uint64  `group:"Workload" default:"1" help:"Decides the topology and the traffic."`
 	Services int     `group:"Workload" default:"2100" help:"Services in the topology."`
+	Profiled int     `group:"Workload" placeholder:"N" help:"Instances of each service that send profiles (default 1, or 10 for many-profiles)."`
 	Regions  int     `group:"Workload" help:"Regions that traces cross between, if there are more than this process knows of."`
 	Part     int     `group:"Workload" help:"Send only this share of the traffic, from 0."`
 	Parts    int     `group:"Workload" default:"1" help:"How many processes share each region's traffic."`
@@ -54,7 +55,7 @@ func (c *loadCmd) Run(ctx context.Context) error {
 		return errors.New("--rate must be above 0")
 	}
 	work := workload.Config{Seed: c.Seed, Variant: workload.Variant(c.Variant), SpansPerSecond: c.Rate, Regions: c.Regions,
-		Services: c.Services, Part: c.Part, Parts: c.Parts}
+		Services: c.Services, Profiled: c.Profiled, Part: c.Part, Parts: c.Parts}
 	if len(c.Files) == 0 {
 		c.Duration = cmp.Or(c.Duration, time.Minute)
 	}

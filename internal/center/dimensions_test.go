@@ -146,9 +146,18 @@ func (f *figures) String() string {
 // rows checks the answer of operations or edges, and returns it as it came.
 func (s *site) rows(route string, want ...string) string {
 	s.t.Helper()
+	got, body := s.listed(route)
+	if !slices.Equal(got, want) {
+		s.t.Errorf("%s\n got %q\nwant %q", route, got, want)
+	}
+	return body
+}
+
+// listed returns a route's rows in words, sorted, and its whole answer.
+func (s *site) listed(route string) (got []string, body string) {
+	s.t.Helper()
 	var lists map[string][]json.RawMessage
-	body := s.get("/tracefold/v1/"+route, http.StatusOK, &lists)
-	var got []string
+	body = s.get("/tracefold/v1/"+route, http.StatusOK, &lists)
 	for _, raw := range append(lists["operations"], lists["edges"]...) {
 		var row struct {
 			Region, Operation, Kind, Caller, Callee string
@@ -182,10 +191,8 @@ func (s *site) rows(route string, want ...string) string {
 			}
 		}
 	}
-	if slices.Sort(got); !slices.Equal(got, want) {
-		s.t.Errorf("%s\n got %q\nwant %q", route, got, want)
-	}
-	return body
+	slices.Sort(got)
+	return got, body
 }
 
 // promQL checks an instant query, whose series are written as their labels' values and then their own. It returns the whole answer.

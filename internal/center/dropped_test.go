@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -89,9 +90,13 @@ func TestAKeyThatIsFirstDroppedAtAnUpgradeIsHidden(t *testing.T) {
 		s.send(3, "shop GET server 9ms http.route=/u/{name}")
 		s.deliver("r1")
 		s.drop("r1", "url.path")
-		s.rows("operations?by=http.route", "GET unknown: 0/10 9-9ms")
-		time.Sleep(time.Minute) // the keeper looks into the models
-		s.rows("operations?by=http.route", "GET /u/{name}: 0/3 9-9ms", "GET unknown: 0/7 9-9ms")
+		// The region's owner may already be looking into the models. Until it has, the other route is unknown too.
+		atLast := []string{"GET /u/{name}: 0/3 9-9ms", "GET unknown: 0/7 9-9ms"}
+		if got, _ := s.listed("operations?by=http.route"); !slices.Equal(got, []string{"GET unknown: 0/10 9-9ms"}) && !slices.Equal(got, atLast) {
+			s.t.Errorf("at first the rows are %q", got)
+		}
+		time.Sleep(time.Minute)
+		s.rows("operations?by=http.route", atLast...)
 	})
 }
 

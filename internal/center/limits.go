@@ -1,6 +1,7 @@
 package center
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,14 +11,9 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
-)
-
-// The ages up to which data is kept, unless the disk's budget is reached first.
-const (
-	defaultRetainModels = 48 * time.Hour
-	defaultRetainSums   = 14 * 24 * time.Hour
 )
 
 // The percentages of a disk that real traces may take, and the digests of requests.
@@ -32,6 +28,36 @@ type offer struct {
 	Disk, Room               int64 // a Disk of zero has no limit
 	Space                    int64 // what Room would be without Disk
 	RetainModels, RetainSums time.Duration
+	// Releases up to 1672ed94 lack these. They kept details as long as models, and all sums by window.
+	RetainDetails time.Duration    `json:",omitempty"`
+	RetainSteps   [3]time.Duration `json:",omitzero"`
+	Bucket        bool             `json:",omitempty"` // it has one, so its disk does not bound history
+}
+
+// agesOf returns an offer with a node's ages. A setting that names an age for everything, as earlier releases had, is the default of the finer ones.
+func agesOf(cfg config.Node) offer {
+	usual := ledger.DefaultLimits
+	o := offer{RetainModels: cmp.Or(cfg.RetainModels, usual.RetainModels), RetainDetails: cmp.Or(cfg.RetainDetails, cfg.RetainModels, usual.RetainDetails)}
+	o.Bucket = cfg.Bucket != ""
+	finer := o.RetainModels
+	for level, age := range [...]time.Duration{cfg.RetainByWindow, cfg.RetainByTenMinutes, cfg.RetainByHour} {
+		finer = max(finer, cmp.Or(age, usual.RetainSteps[level]))
+		if level == 0 && age == 0 {
+			finer = max(finer, cfg.RetainSums)
+		}
+		o.RetainSteps[level] = finer
+	}
+	o.RetainSums = cmp.Or(cfg.RetainSums, max(usual.RetainSums, finer, o.RetainDetails))
+	return o
+}
+
+// keepAsLongAs raises each of o's ages to that of another offer.
+func (o *offer) keepAsLongAs(other offer) {
+	o.RetainModels, o.RetainSums, o.RetainDetails = max(o.RetainModels, other.RetainModels), max(o.RetainSums, other.RetainSums), max(o.RetainDetails, other.RetainDetails)
+	o.Bucket = o.Bucket || other.Bucket
+	for level, age := range other.RetainSteps {
+		o.RetainSteps[level] = max(o.RetainSteps[level], cmp.Or(age, other.RetainSums))
+	}
 }
 
 func (c *center) offerOf(ctx context.Context, name string) (o offer, told bool, err error) {
@@ -49,6 +75,8 @@ type pool struct {
 	nodes int     // members
 	usual []offer // the sizes that most members have; then most of all but the smallest, and so on, down to fewestNodes
 	held  []offer // of the members that can be counted on for copies, and of those still expected
+
+	withoutBucket bool // some live member has none
 }
 
 // fewestNodes is the size of the smallest center that can do without a node.
@@ -126,9 +154,10 @@ func (c *center) poolOf(ctx context.Context, members []coord.Member) (all pool, 
 		if !c.absences.long(m.Name) {
 			all.held = append(all.held, o)
 		}
+		all.withoutBucket = all.withoutBucket || m.Session != "" && !o.Bucket
 		if told {
 			disks, rooms = append(disks, o.Disk), append(rooms, o.Room)
-			all.RetainModels, all.RetainSums = max(all.RetainModels, o.RetainModels), max(all.RetainSums, o.RetainSums)
+			all.keepAsLongAs(o)
 		}
 	}
 	if all.nodes = max(len(members), c.Cluster.Size()); len(rooms) <= all.nodes/2 {
@@ -153,8 +182,26 @@ const unlimited = math.MaxInt64 >> 12
 func (c *center) ledgerLimits(ctx context.Context) (ledger.Limits, error) {
 	all, before, err := c.agreed(ctx)
 	part := func(o offer) int64 { return dataBytes(o.Room) }
-	bytes := max(all.capacity(part), before.capacity(part), 1)
-	return ledger.Limits{RetainModels: all.RetainModels, RetainSums: all.RetainSums, Bytes: bytes, Digests: c.digests.Bytes(ctx)}, err
+	limits := ledger.Limits{
+		RetainModels: all.RetainModels, RetainSums: all.RetainSums, RetainDetails: all.RetainDetails, RetainSteps: all.RetainSteps,
+		Bytes: max(all.capacity(part), before.capacity(part), 1), Digests: c.digests.Bytes(ctx),
+	}
+	if all.Bucket || c.ledger.Cached().NeedsBucket() { // a setting that was left out by mistake must not expire what is there
+		limits.Bytes, limits.CacheBytes = 0, all.cacheBytes(limits.Bytes, part)
+	}
+	return limits, err
+}
+
+// cacheBytes returns how much of what the bucket has stays on the disks, or 0 while some live node could not read the rest.
+// It fits the smallest node twice. The other half is for windows that come while the bucket, or a larger node, is away.
+func (p pool) cacheBytes(usual int64, part func(offer) int64) int64 {
+	if p.withoutBucket {
+		return 0
+	}
+	for _, o := range p.held {
+		usual = min(usual, store.Capacity(part(o), len(p.held)))
+	}
+	return max(usual/2, 1)
 }
 
 func (c *center) archiveLimits(ctx context.Context) (bytes int64, oldest time.Time, err error) {

@@ -3,12 +3,16 @@ package center_test
 import (
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/testenv"
 )
 
 func TestAServiceThatDropsItsConsumerSpansKeepsItsEdge(t *testing.T) {
@@ -103,5 +107,36 @@ func TestPollsCountFromTheMomentThatConsumerSpansCease(t *testing.T) {
 		s.send(7, full)
 		s.deliver("r1")
 		s.promQL(allCalls, "orders mail 37")
+	})
+}
+
+func TestClientsThatEndLongAfterTheirServersRaiseNoDoubt(t *testing.T) {
+	testenv.KnownBug(t, "W355", "the doubts are .*page>bank")
+	withSite(t, func(s *site) {
+		first := s.window
+		s.send(11, "page GET client 150s peer.service=bank", "bank serve server 20ms")
+		s.send(1, "page GET client 30ms peer.service=bank", "bank serve server 20ms")
+		for range 4 {
+			s.deliver("r1")
+		}
+		s.requireDoubts(first, "")
+	})
+}
+
+// The callers of the slow requests come late, and those of the quick ones never.
+func TestReceivedDurationsThatAJoinLeavesAreRightOrFlagged(t *testing.T) {
+	testenv.KnownBug(t, "W355", "have no flag")
+	withSite(t, func(s *site) {
+		first := s.window
+		for range 10 {
+			s.send(1, "page GET client 59s @late", "bank accept internal 2s", "bank serve server 1s")
+			s.send(1, "page GET client 59s @never", "bank accept internal 2s", "bank serve server 10ms")
+		}
+		s.deliverApart(model.Config{CrossRegion: true})
+		for _, e := range s.edgesIn(first).Edges {
+			if got := e.Received; e.Caller != "page" && !got.Coarsened && math.Abs(float64(got.P99)/10e6-1) > 0.012 {
+				t.Errorf("the requests of 10 ms from %s have no flag, and are %+v", e.Caller, got.Spans)
+			}
+		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/api/apitest"
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/costs"
 	"tracefold/internal/center/query"
 	"tracefold/internal/edge"
 	"tracefold/internal/testenv"
@@ -92,6 +93,7 @@ func TestTheDescriptionHasEveryFieldOfTheAnswers(t *testing.T) {
 	for schema, answer := range map[string]any{
 		"Region": query.Region{}, "Window": query.Window{}, "Operations": api.Operations{}, "Timeline": query.Timeline{}, "Edges": api.Edges{},
 		"Profiles": api.ProfileTotals{}, "RealTraces": archive.List{}, "RealTrace": archive.Trace{}, "Search": archive.RingResults{},
+		"ModelCosts": costs.Models{}, "IntakeCosts": costs.Intake{},
 		"Progress": edge.Progress{}, "EdgeStatus": edge.Status{},
 	} {
 		apitest.CheckFields(t, schema, answer, "Region.heartbeat.sightings")

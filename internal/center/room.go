@@ -1,7 +1,6 @@
 package center
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -28,8 +27,8 @@ var roomGauge = promauto.NewGauge(prometheus.GaugeOpts{
 
 // watchRoom keeps this node's offer up to date.
 func (c *center) watchRoom(ctx context.Context) {
-	own := offer{Disk: int64(c.Config.DiskBytes), RetainModels: cmp.Or(c.Config.RetainModels, defaultRetainModels)}
-	own.RetainSums = cmp.Or(c.Config.RetainSums, max(defaultRetainSums, own.RetainModels))
+	own := agesOf(c.Config)
+	own.Disk = int64(c.Config.DiskBytes)
 	var recent []int64
 	for told := false; ctx.Err() == nil; clock.Sleep(ctx, roomInterval) {
 		if members, forgotten, err := c.roll(ctx); err == nil {

@@ -31,6 +31,10 @@ func onDisk(t *testing.T, w *linktest.World, group *coord.Mem, disk *vfs.Mem) (k
 }
 
 func runCenter(t *testing.T, w *linktest.World, group *coord.Mem, disk vfs.FS, cfg config.Node) (kv coord.KV, stop func()) {
+	return runCenterWith(t, w, group, disk, cfg, center.Serve)
+}
+
+func runCenterWith(t *testing.T, w *linktest.World, group *coord.Mem, disk vfs.FS, cfg config.Node, serve func(context.Context, node.Env) error) (kv coord.KV, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	host := w.Net.Host(cfg.Name)
 	cfg.Role, cfg.HTTP, cfg.Link, cfg.Token = pki.Center, cfg.Name+":80", cfg.Name+":link", "secret"
@@ -47,7 +51,7 @@ func runCenter(t *testing.T, w *linktest.World, group *coord.Mem, disk vfs.FS, c
 	for env.Peer.Addr() == "" && !t.Failed() {
 		runtime.Gosched()
 	}
-	running.Go(func() { _ = env.Serve(center.Serve) }) // a failure shows in the spool
+	running.Go(func() { _ = env.Serve(serve) }) // a failure shows in the spool
 	return env.Cluster, func() { cancel(); running.Wait() }
 }
 

@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/intake/http1"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/pace"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/store"
@@ -30,6 +31,7 @@ var (
 // admission is the state of a node's disk and quota, as intake needs it.
 type admission struct {
 	rateLimiter      rateLimiter
+	lateness         lateness
 	backfill         backfill
 	diskLimit        diskLimit
 	full, overBudget atomic.Bool
@@ -37,6 +39,7 @@ type admission struct {
 	spare            atomic.Int64 // those that are left before a commit could lack room
 	disk             atomic.Int64 // room, and the bytes that are used
 	toStore          atomic.Int64 // see Edge.toStore
+	surcharge        atomic.Int64 // see position.Position
 	probeFailed      atomic.Bool  // and no append has completed since
 }
 
@@ -84,7 +87,7 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 		e.refusedFor(t.Refusal)
 		return t.Refusal
 	}
-	if t.Refusal = a.lacksDisk(); t.Refusal == nil && !a.rateLimiter.admit(t, last.LimitOf(e.env.Config.Name)) {
+	if t.Refusal = a.lacksDisk(); t.Refusal == nil && !a.rateLimiter.admit(t, last.LimitOf(e.env.Config.Name), last.Overload) {
 		t.Refusal = errBehind
 	}
 	if t.Refusal == nil && last.DiskLimit.Paused {
@@ -99,10 +102,23 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	return nil
 }
 
+// slims reports whether the region stores only what counting needs.
+func (e *Edge) slims() bool {
+	last := e.view.Current().Last()
+	return last != nil && last.Slim
+}
+
 // Encode prepares a batch for Append.
 func (e *Edge) Encode(b *record.Batch) error {
 	noteBackfill(b, time.Unix(0, e.view.Current().Now()), e.schedule.Window)
-	return e.encoder.Encode(b)
+	if e.slims() {
+		b.Slim(e.real.Sampled)
+	}
+	if err := e.encoder.Encode(b); err != nil {
+		return err
+	}
+	e.live.Prepare(b)
+	return nil
 }
 
 // Append returns nil once the batch is durable. Any error is worth a retry.
@@ -130,9 +146,17 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 		return refusal
 	}
 	e.tail.note(e.schedule, snap.Now(), b.Ends())
+	e.admission.lateness.note(snap.Now(), b.Ends())
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
 	service := b.Service()
-	err := e.store(ctx, came, b, func(size int) { e.admission.rateLimiter.settle(t, service, size) })
+	err := e.store(ctx, came, b, func(size int) {
+		weight := pace.Weight(size, b.Spans(), b.Profiles())
+		e.admission.surcharge.Add(int64(weight - size))
+		e.admission.rateLimiter.settle(t, service, weight)
+	})
+	if err == nil {
+		e.live.Add(b)
+	}
 	switch left := http1.HungUp(ctx); {
 	case !left.IsZero(): // over HTTP/1.1 the append goes on without its sender
 		e.availability.GaveUp(left.Sub(came))

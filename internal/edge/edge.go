@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/edge/supply"
+	"tracefold/internal/edge/tally"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -47,6 +49,7 @@ type Edge struct {
 	spool    *spool.Spool
 	shipper  *link.Shipper
 	real     *supply.Node
+	live     *tally.Region
 
 	admission    admission
 	resends      resends
@@ -60,6 +63,7 @@ type Edge struct {
 	paths        *leader.Paths
 	stall        stall
 	meter        loadMeter
+	spared       sparedNode
 }
 
 // New returns a node that answers its peers, and does the rest once it is Run.
@@ -71,6 +75,7 @@ func New(env node.Env) *Edge {
 		started: time.Now(), encoder: record.NewEncoder(), view: position.NewView(), availability: leader.NewAvailabilityLog(env.Now),
 		resends: newResends(env.Store, newBudget(cfg)), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
+	e.live = e.newTally()
 	e.digests = newDigests(env.Store, e.readAtCenter)
 	if env.Asleep != nil {
 		e.view.Asleep = env.Asleep
@@ -93,10 +98,11 @@ func New(env node.Env) *Edge {
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.tables, CrossRegion: true, Withhold: true}
 	e.shards = shard.New(shard.Config{
 		Schedule: e.schedule, Model: models, Memory: env.Memory, Scratch: e.scratch, MostThreads: e.budget.threads, OnCandidate: e.real.OnCandidate,
-		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour, DiskRoom: e.admission.spare.Load,
+		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour, DiskRoom: e.admission.spare.Load, Lateness: e.admission.lateness.current,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer, env.Memory)
-	e.merge.Own, e.merge.Stored, e.merge.Scratch = e.shards.Chunk, e.shards.StoredChunk, e.scratch
+	e.merge.Own, e.merge.View, e.merge.Stored = e.shards.Chunk, e.view, e.shards.StoredChunk
+	e.merge.Store, e.merge.Scratch, e.merge.Merged = env.Store, e.scratch, env.Merged
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
 		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, SpanIndexRoom: e.reserveRoom, ReserveLimit: e.reserveLimit,
@@ -105,11 +111,14 @@ func New(env node.Env) *Edge {
 		Remake:   func(ctx context.Context, start time.Time) error { return leader.Remake(ctx, e.region(), start) },
 		Lane:     e.useLane,
 	})
+	env.ServeUpgrade(e.shipper.CenterHas)
 	e.atCenter.cut, e.atCenter.files = e.shipper.Cut, lru.New[string, []byte](int(cfg.MemoryBytes/64))
 	peer.HandleBytes(env.Peer, centerDigestsPath, e.atCenter.serve)
 	e.merge.OnTrees = e.shipper.TakeEarlyParts(env.Peer)
 	e.admission.backfill.hasRoom = e.askForBackfill
 	peer.HandleJSON(env.Peer, backfillPath, new(cellUnion).hasRoom)
+	e.spared.processor = env.Processor
+	leader.ServeSpeed(env.Peer, e.spared.speed)
 	leader.ServeReports(env.Peer, func(p leader.Poll) leader.Report {
 		e.availability.Hear(p)
 		refused, uncut := e.countRefusals(0)
@@ -117,8 +126,8 @@ func New(env node.Env) *Edge {
 		return leader.Report{
 			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(), BadPaths: e.paths.Bad(),
 			Testimony: e.testify(), Center: e.shipper.CenterClock(), Refused: refused, Unpublished: uncut, Cause: cause, Load: e.meter.load(), Tail: e.tail.current(),
-			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.diskLimit.taken(),
-			CenterSilent: time.Since(e.shipper.CenterHeard()),
+			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.diskLimit.taken(), Surcharge: e.admission.surcharge.Load(),
+			CenterSilent: time.Since(e.shipper.CenterHeard()), CPU: math.Float64frombits(e.meter.cpu.Load()),
 		}
 	})
 	return e
@@ -136,7 +145,9 @@ func (e *Edge) Run(ctx context.Context) error {
 	g.Go(func() error { return e.segments.Run(ctx) })
 	g.Go(func() error { return e.spool.Run(ctx) })
 	run(e.real.Run)
+	run(e.live.Run)
 	run(e.keepUptime)
+	run(e.watchSparing)
 	g.Go(func() error {
 		snap, err := e.view.Await(ctx, func(*position.Snapshot) bool { return true })
 		if err != nil {
@@ -146,7 +157,7 @@ func (e *Edge) Run(ctx context.Context) error {
 			return fmt.Errorf("window is %s, but this region's data is in windows of %s", e.schedule.Window, st.Window)
 		}
 		run(e.shards.Run)
-		run(func(ctx context.Context) { e.merge.Run(ctx, e.view) })
+		run(e.merge.Run)
 		run(e.shipper.Run)
 		run(e.watchDisk)
 		run(e.probe)
@@ -160,6 +171,7 @@ func (e *Edge) Run(ctx context.Context) error {
 // useLane runs while this node is the shipper and a center answers.
 func (e *Edge) useLane(ctx context.Context, lane *link.Lane) {
 	var tasks sync.WaitGroup
+	tasks.Go(func() { e.live.Ship(ctx, lane) })
 	tasks.Go(func() {
 		shared := e.adoptDigests(ctx, lane) // first, since intake takes the center's answer as the sign that they are listed
 		tasks.Go(func() { e.shareDigests(ctx, lane, shared) })

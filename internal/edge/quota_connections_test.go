@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/position"
 )
 
 // Edges end each connection after some minutes, and all the senders behind a proxy have one address.
@@ -19,7 +20,7 @@ func TestANewConnectionGetsAsMuchAsTheOthersOfItsHost(t *testing.T) {
 		for ms := range 120_000 {
 			time.Sleep(time.Millisecond)
 			port := random.IntN(3 + ms/60_000)
-			if ticket := (&intake.Ticket{From: fmt.Sprint("10.0.0.1:", port)}); q.admit(ticket, rateLimit) {
+			if ticket := (&intake.Ticket{From: fmt.Sprint("10.0.0.1:", port)}); q.admit(ticket, rateLimit, position.Overload{}) {
 				q.settle(ticket, 0, 10_000)
 				got[port] += ms / 60_000
 			}

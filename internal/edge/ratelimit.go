@@ -8,10 +8,14 @@ import (
 	"time"
 
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/position"
 )
 
 const (
-	// bucketDepth is how much of its half a bucket may save up.
+	// Profiles are sure of a part of the limit, and spans of the rest. While only their totals are kept, that is
+	// totalsOfUsual of the share that they had before the limit, and at least totalsPart. That share goes by about usualBytes of requests.
+	profilesPart, totalsPart, totalsOfUsual, usualBytes = 0.5, 0.125, 0.75, 1 << 30
+	// bucketDepth is how much of half the limit a bucket may save up.
 	bucketDepth = 4 * time.Second
 	// A sender with all the traffic needs a full bucket, and one with 2^-rungs of it an empty one.
 	rungs = 12
@@ -26,7 +30,7 @@ const (
 )
 
 // rateLimiter holds a node to its share of what a region that is behind can take, and divides that fairly.
-// Spans and profiles each have a bucket that gets half of it, and what one cannot hold runs over into the other.
+// Spans and profiles each have a bucket that gets a part of it, and what one cannot hold runs over into the other.
 type rateLimiter struct {
 	mu              sync.Mutex
 	spans, profiles *bucket // nil while there is no limit
@@ -34,6 +38,7 @@ type rateLimiter struct {
 	filled, faded   time.Time
 	refused         time.Time // when it last refused spans
 	waiting         *seniority
+	usual           struct{ profiles, all float64 } // the bytes that came lately without a limit
 }
 
 // bucket admits a request if it is fuller than a level that rises with what the sender has had lately.
@@ -62,7 +67,7 @@ type sender struct {
 
 // admit reports whether a request may come in under a limit in bytes a second, of which 0 is none.
 // A request's size is known only once it is stored, so it pays the usual size now, and settle mends that.
-func (q *rateLimiter) admit(t *intake.Ticket, limit int64) bool {
+func (q *rateLimiter) admit(t *intake.Ticket, limit int64, overload position.Overload) bool {
 	var request uint64
 	if limit > 0 && !t.Profiles && t.Content != nil && q.contested() {
 		request = t.Content.Hash()
@@ -73,7 +78,17 @@ func (q *rateLimiter) admit(t *intake.Ticket, limit int64) bool {
 		q.spans, q.profiles, q.spare = nil, nil, 0
 		return true
 	}
-	q.fill(float64(limit), time.Now())
+	part := profilesPart
+	if overload.Slim {
+		part = min(max(totalsOfUsual*q.usual.profiles/(q.usual.all+1), totalsPart), part)
+	}
+	isNew := q.spans == nil
+	q.fill(float64(limit), part, time.Now())
+	// A flood's first limit is a guess, made before the region has measured what counting saves, and it may lie just below what senders
+	// offer. So it begins with all its savings, which last until it is mended. Without them, a few requests at once would be refused.
+	if isNew && overload.Flood != 0 {
+		q.spare = float64(limit) * bucketDepth.Seconds()
+	}
 	b := q.bucket(t)
 	level := b.level(t.From)
 	if request != 0 {
@@ -109,7 +124,7 @@ func (q *rateLimiter) bucket(t *intake.Ticket) *bucket {
 	return q.spans
 }
 
-func (q *rateLimiter) fill(limit float64, now time.Time) {
+func (q *rateLimiter) fill(limit, profiles float64, now time.Time) {
 	depth := limit / 2 * bucketDepth.Seconds()
 	if q.spans == nil {
 		q.spans, q.profiles, q.filled, q.faded = newBucket(depth), newBucket(depth), now, now
@@ -119,7 +134,11 @@ func (q *rateLimiter) fill(limit float64, now time.Time) {
 	s.resize(depth)
 	p.resize(depth)
 	q.filled = now
-	q.spare = min(min(q.spare, 0)+s.add(p.add(bytes/2+s.add(bytes/2+max(q.spare, 0)))), limit*bucketDepth.Seconds())
+	ofSpans, ofProfiles := bytes*(1-profiles)+max(q.spare, 0), bytes*profiles
+	if profiles == profilesPart || now.Sub(q.refused) > contestedFor { // or else spans keep theirs for their next wave of retries
+		ofSpans, ofProfiles = 0, ofProfiles+s.add(ofSpans)
+	}
+	q.spare = min(min(q.spare, 0)+s.add(ofSpans+p.add(ofProfiles)), limit*bucketDepth.Seconds())
 	if since := now.Sub(q.faded); since >= time.Second {
 		q.faded = now
 		for _, b := range []*bucket{s, p} {
@@ -178,6 +197,10 @@ func (q *rateLimiter) settle(t *intake.Ticket, service uint64, size int) {
 	defer q.mu.Unlock()
 	b, bytes := q.bucket(t), float64(size)
 	if b == nil {
+		fade := math.Exp(-bytes / usualBytes)
+		if q.usual.profiles, q.usual.all = q.usual.profiles*fade, q.usual.all*fade+bytes; t.Profiles {
+			q.usual.profiles += bytes
+		}
 		return
 	}
 	b.balance += t.Paid - bytes

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/pace"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/link/spool"
@@ -22,7 +23,7 @@ const (
 	// siftSpans is how many spans a second, for each core, a node reads only to find resends, while its cores are needed. That is about a tenth of a core.
 	siftSpans = 10_000
 	// A request and a profile cost about as much as so many spans.
-	requestSpans, profileSpans = 20, 500
+	requestSpans, profileSpans = 20, pace.ProfileSpans
 	// lookUpWithin is how long a request waits for the fingerprint files.
 	lookUpWithin = 2 * time.Second
 	// Requests that are only in part resends may fill 1/mixedPart of a disk's reserve in a horizon, at about mixedSpanBytes for each span.

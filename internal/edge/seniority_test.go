@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/position"
 )
 
 // retrier is a sender that tries each request again after 2 to 6 s.
@@ -45,7 +46,7 @@ func retry(senders map[string]*retrier, order ...string) {
 				ticket.From += strconv.Itoa(random.IntN(s.connections))
 			}
 			switch {
-			case q.admit(ticket, rateLimit):
+			case q.admit(ticket, rateLimit, position.Overload{}):
 				q.settle(ticket, 0, size)
 				if s.waiting--; time.Since(began) > time.Minute {
 					s.waits = append(s.waits, time.Since(r.first))

@@ -20,6 +20,7 @@ import (
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
+	"tracefold/internal/edge/tally"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
 )
@@ -76,6 +77,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	senders := new(drain)
 	defer context.AfterFunc(stopping, func() {
+		e.PrepareToStop()
 		if delay := cmp.Or(env.Config.StopDelay, defaultStopDelay); delay > 0 && clock.Sleep(ctx, delay) {
 			senders.await(ctx)
 		}
@@ -87,16 +89,19 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 	defer requests.Close()
 	door := intake.New(intake.Config{
 		DropKeys: env.Config.DropKeys, Dimensions: env.Config.Dimensions,
-		Memory: requests, Allow: guard.Allow, OnBusy: e.Refused, Sampled: e.real.Sampled, OnStored: e.OnStored,
+		Memory: requests, Allow: guard.Allow, OnBusy: e.Refused, Relay: e.Relay, Slim: e.slims, Sampled: e.real.Sampled, OnStored: e.OnStored,
 	}, startingSink{e, sync.OnceFunc(func() { e.awaitReady(ctx) })})
 	e.followDroppedKeys(ctx, g, door)
+	e.ServeRelays(door)
 	mux := env.Routes(func(ctx context.Context) error {
 		if stopping.Err() != nil {
 			return errStopping
 		}
-		return cmp.Or(e.Ready(ctx), e.segments.Filled())
+		// Being slow comes last, so that an operator who goes on despite it overlooks no other reason.
+		return cmp.Or(e.Ready(ctx), e.segments.Filled(), env.HasItsData(), e.spared.ready())
 	})
 	mux.Handle("/", door.Handler())
+	mux.Handle("GET "+tally.ScrapePath, env.MonitorGuard().Handler(e.live.Handler()))
 	mux.Handle("GET "+StatusPath, env.MonitorGuard().Handler(http.HandlerFunc(e.serveStatus)))
 	g.Go(func() error {
 		ln, err := env.ListenOnBeat(env.Config.HTTP)
@@ -114,15 +119,18 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 			routes.ServeHTTP(w, r)
 		}))
 		server.TLS, server.HTTP2 = env.TLS(node.HTTPProtocols...), node.ServeHTTP
-		server.MaxAge, server.StopWithin = node.ConnectionAge, node.StopWithin
+		server.MaxAge, server.Dismisses, server.StopWithin = node.ConnectionAge, e.dismisses, node.StopWithin
 		return server.Serve(ctx, ln)
 	})
-	g.Go(func() error { return serveGRPC(ctx, env, door, senders) })
+	g.Go(func() error { return e.serveGRPC(ctx, door, senders) })
 	return g.Wait()
 }
 
-// finishSeal waits a while for the commit of a window that is sealed. Each shard that stops before
-// that has the merge start again, so nodes that restart in quick succession could put it off for good.
+// PrepareToStop tells the node that it will stop within seconds. It saves what work it can for the others.
+func (e *Edge) PrepareToStop() { e.shards.PrepareToStop() }
+
+// finishSeal waits a while for the commit of a window that is sealed. A shard that stops before
+// that, and has no checkpoint, has the merge start again.
 func (e *Edge) finishSeal(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sealWait)
 	defer cancel()
@@ -148,13 +156,13 @@ func (e *Edge) awaitReady(ctx context.Context) {
 	}
 }
 
-func serveGRPC(ctx context.Context, env node.Env, door *intake.Server, senders *drain) error {
-	ln, err := env.ListenOnBeat(env.Config.OTLPGRPC)
+func (e *Edge) serveGRPC(ctx context.Context, door *intake.Server, senders *drain) error {
+	ln, err := e.env.ListenOnBeat(e.env.Config.OTLPGRPC)
 	if err != nil {
 		return err
 	}
 	server := door.GRPC()
-	server.TLS, server.StopWithin, server.MaxAge = env.TLS("h2"), node.StopWithin, node.ConnectionAge
+	server.TLS, server.StopWithin, server.MaxAge, server.Dismisses = e.env.TLS("h2"), node.StopWithin, node.ConnectionAge, e.dismisses
 	return server.Serve(ctx, notingListener{ln, senders})
 }
 

@@ -16,15 +16,20 @@ import (
 
 // Progress is how a region is doing. It rides in the heartbeat to the center.
 type Progress struct {
-	Leader     string        `json:"leader"`
-	Time       time.Time     `json:"time"`          // of the last cut
-	NextWindow time.Time     `json:"next_window"`   // the first that is not committed
-	Copies     int           `json:"copies"`        // that an acknowledgement waits for
-	Load       position.Load `json:"load,omitzero"` // of the node that is nearest its limit
-	Pushback   string        `json:"pushback,omitempty"`
-	Awaited    int           `json:"segments_in_doubt,omitempty"` // that a model has gone without, and files of records set aside
-	ShortFiles int           `json:"short_files,omitempty"`       // stored files that lack a copy
-	Stalled    string        `json:"stalled,omitempty"`           // why the region makes no progress
+	Leader      string        `json:"leader"`
+	Time        time.Time     `json:"time"`          // of the last cut
+	NextWindow  time.Time     `json:"next_window"`   // the first that is not committed
+	Copies      int           `json:"copies"`        // that an acknowledgement waits for
+	Load        position.Load `json:"load,omitzero"` // of the node that is nearest its limit
+	Pushback    string        `json:"pushback,omitempty"`
+	CountedOnly float64       `json:"counted_only,omitempty"`      // the share of its traces that an overloaded region only counts
+	Awaited     int           `json:"segments_in_doubt,omitempty"` // that a model has gone without, and files of records set aside
+	Doubts      []string      `json:"doubts,omitempty"`            // the first few of those, each with what it waits for
+	ShortFiles  int           `json:"short_files,omitempty"`       // stored files that lack a copy
+	Stalled     string        `json:"stalled,omitempty"`           // why the region makes no progress
+	Upgrade     string        `json:"upgrade,omitempty"`           // what is left of one
+	// Spared says why, by the name of each node that is spared for being slow.
+	Spared map[string]string `json:"spared,omitempty"`
 	// SpoolSeconds is how long the spool could go on filling. It is absent until
 	// there is a model to judge by.
 	SpoolSeconds *int64        `json:"spool_seconds_left,omitempty"`
@@ -50,10 +55,18 @@ func (e *Edge) progress() Progress {
 	if m, ok := e.env.Cluster.Holder(leader.Role); ok {
 		p.Leader = m.Name
 	}
+	p.Upgrade = e.env.Cluster.CachedUpgrade().Unfinished()
+	p.Spared = map[string]string{}
+	for _, m := range e.env.Cluster.Live() {
+		if m.Spared != "" {
+			p.Spared[m.Name] = m.Spared
+		}
+	}
 	if snap := e.view.Current(); snap.State != nil {
 		p.Time, p.NextWindow = time.Unix(0, snap.Last().Time).UTC(), time.Unix(0, snap.State.Next).UTC()
-		p.Load = snap.Last().Load
+		p.Load, p.CountedOnly = snap.Last().Load, 1-snap.Last().WholeShare()
 		p.Pushback, p.Awaited = snap.Last().Refusal(), len(snap.Awaited())+len(snap.State.Deferred)
+		p.Doubts = leader.Doubts(snap, e.schedule)
 	}
 	if windows, ok := e.windowsLeft(); ok {
 		p.SpoolSeconds = new(windows * int64(e.schedule.Window.Seconds()))
@@ -86,6 +99,8 @@ func gauge(name, help string) prometheus.Gauge {
 var (
 	loadGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "tracefold_edge_load_ratio", Help: "How near this node was to a limit over the last minute. Near 1 the region pushes back."}, []string{"of"})
+	capacityGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "tracefold_edge_capacity_spans_per_second", Help: "The region's rate that this node could keep up with, if traces are whole or only counted. It reads low under a light load."}, []string{"traces"})
 	memoryGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "tracefold_edge_memory_bytes", Help: "What this node holds of its memory budget."}, []string{"use"})
 )
@@ -97,7 +112,9 @@ var appendSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 
 var (
 	pushbackGauge   = gauge("edge_pushback", "1 while the region pushes back.")
+	wholeGauge      = gauge("edge_whole_traces_ratio", "Share of its traces that the region keeps whole. It only counts the rest.")
 	refusingGauge   = gauge("edge_refusing", "1 while this node takes no new data for lack of disk.")
+	sparedGauge     = gauge("edge_spared", "1 while this node is spared its partitions, roles and senders, because it is slow.")
 	stalledGauge    = gauge("edge_stalled", "1 while the region makes no cuts, stores nothing or commits no window.")
 	awaitedGauge    = gauge("edge_segments_in_doubt", "Segments that keep windows incomplete.")
 	lagGauge        = gauge("edge_shard_lag_seconds", "How far this node's shards are behind the cuts.")
@@ -111,9 +128,17 @@ func (e *Edge) publishMetrics() {
 	s := e.Status()
 	pushbackGauge.Set(float64(min(len(s.Pushback), 1)))
 	refusingGauge.Set(float64(min(len(s.Refusing), 1)))
+	sparedGauge.Set(float64(min(len(s.Spared[s.Node]), 1)))
 	stalledGauge.Set(float64(min(len(s.Stalled), 1)))
 	awaitedGauge.Set(float64(s.Awaited))
-	lagGauge.Set(e.shards.Progress().Lag.Seconds())
+	shards := e.shards.Progress()
+	lagGauge.Set(shards.Lag.Seconds())
+	wholeGauge.Set(1 - s.CountedOnly)
+	for tier, cost := range map[string]float64{"whole": max(shards.Pace.Whole, shards.Pace.Memory), "counted": shards.Pace.Counted} {
+		if cost > 0 {
+			capacityGauge.WithLabelValues(tier).Set(1 / cost)
+		}
+	}
 	nextWindowGauge.Set(float64(max(s.NextWindow.Unix(), 0)))
 	diskGauge.Set(float64(s.DiskBytes) / float64(s.DiskBudget))
 	spoolGauge.Set(max(float64(s.SpoolBytes)/float64(s.SpoolLimit), e.keysOverflow()))

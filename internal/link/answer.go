@@ -82,7 +82,7 @@ func (a *answerer) delivered(t time.Time) time.Time {
 
 func (a *answerer) reply(lane *Lane, r *Round) error {
 	asks := map[askName]stitch.Ask{} // those of this round, which the cache may be too small for
-	kept, err := a.spool.SpanIndexes(lane.s.ctx)
+	kept, err := a.spanIndexesFor(lane.s.ctx, r)
 	if err != nil {
 		return err
 	}
@@ -116,6 +116,22 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 		_, err = lane.Call(routeReply, body)
 	}
 	return err
+}
+
+// spanIndexesFor returns those that are kept. To say that one is gone is final, and after a loss of etcd's data a round
+// can come before the leader has taken them over. So it first looks on the disks for any that the round needs.
+func (a *answerer) spanIndexesFor(ctx context.Context, r *Round) ([]spool.SpanIndex, error) {
+	kept, err := a.spool.SpanIndexes(ctx)
+	missing := slices.DeleteFunc(slices.Clone(r.SpanIndexes), func(window time.Time) bool {
+		return slices.ContainsFunc(kept, func(one spool.SpanIndex) bool { return one.Start.Equal(window) })
+	})
+	if len(missing) == 0 || err != nil {
+		return kept, err
+	}
+	if err := a.spool.RecoverSpanIndexes(ctx, func(window time.Time) bool { return slices.ContainsFunc(missing, window.Equal) }); err != nil {
+		return nil, err
+	}
+	return a.spool.SpanIndexes(ctx)
 }
 
 // search fills in an answer, unless the span index turns out to be gone or useless.

@@ -2,6 +2,8 @@ package link_test
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,4 +63,75 @@ func TestARegionStaysWithABusyCenterNodeButLeavesAStuckOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+// D563: the shipper's call timed out, another node answered its next heartbeat sooner, and both applied the model.
+func TestARegionWaitsForTheHeartbeatOfTheNodeThatHasItsModel(t *testing.T) {
+	runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: 2e6}, func(t *testing.T, r *rig) {
+		r.mu.Lock()
+		r.busy, r.beat = 2*time.Minute, 2500*time.Millisecond
+		r.mu.Unlock()
+		r.decoding.Store(true)
+		r.seal(noise(t, 0, 1000))
+		r.Drain(5 * time.Minute)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if len(slices.Compact(slices.Clone(r.takers))) != 1 {
+			t.Errorf("the model went to %v", r.takers)
+		}
+	})
+}
+
+// D563: advice was taken only with an empty spool, which a region at an overloaded node never has.
+func TestARegionWithABacklogGoesStraightHomeFromABusyNode(t *testing.T) {
+	for further := 1; further <= 2; further++ {
+		t.Run(fmt.Sprint(further), func(t *testing.T) {
+			runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: 2e6}, func(t *testing.T, r *rig) {
+				r.busy = 30 * time.Second
+				r.decoding.Store(true)
+				r.seal(noise(t, 0, 300_000), noise(t, 1, 300_000), noise(t, 2, 300_000))
+				time.Sleep(10 * time.Second)
+				r.mu.Lock()
+				first := r.takers[0]
+				home := r.centers.Names[(slices.Index(r.centers.Names, first)+further)%3]
+				r.home = home
+				r.mu.Unlock()
+				r.Drain(5 * time.Minute)
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				if !slices.Equal(slices.Compact(slices.Clone(r.takers)), []string{first, home}) || slices.Index(r.takers, home) != 1 {
+					t.Errorf("the models went to %v, and the region's home is %s", r.takers, home)
+				}
+			})
+		})
+	}
+}
+
+// D660: all regions of a node that died went to the next one, and stayed there.
+func TestTheRegionOfADeadNodeDeliversOnlyToItsNewHome(t *testing.T) {
+	runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: 2e6}, func(t *testing.T, r *rig) {
+		r.busy = 30 * time.Second
+		r.seal(noise(t, 0, 300_000), noise(t, 1, 300_000), noise(t, 2, 300_000))
+		time.Sleep(10 * time.Second)
+		r.mu.Lock()
+		first := r.takers[0]
+		home := r.centers.Names[(slices.Index(r.centers.Names, first)+2)%3]
+		r.home = home
+		r.mu.Unlock()
+		r.centers.Crash(first, 0)
+		r.Drain(5 * time.Minute)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if !slices.Equal(slices.Compact(slices.Clone(r.takers)), []string{first, home}) {
+			t.Errorf("the models went to %v, and the region's home is %s", r.takers, home)
+		}
+	})
+}
+
+func TestARegionThatFindsNoHomeStillDelivers(t *testing.T) {
+	runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: 2e6}, func(t *testing.T, r *rig) {
+		r.advises.Store(true)
+		r.seal(noise(t, 0, 2_000_000), noise(t, 1, 2_000_000), noise(t, 2, 2_000_000))
+		r.Drain(time.Minute)
+	})
 }

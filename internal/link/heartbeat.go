@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/version"
 	"tracefold/internal/node/coord"
 )
 
@@ -66,6 +67,7 @@ func (s *session) heartbeat() (tip string, move bool, err error) {
 		s.reading.Store(&reading{clock, time.Now()})
 	}
 	tip, move = strings.CutSuffix(tip, elsewhere)
+	s.advised.Store(move)
 	return tip, move, err
 }
 
@@ -77,6 +79,9 @@ func (s *session) heartbeats() error {
 		_, move, err := s.heartbeat()
 		if err != nil {
 			return err
+		}
+		if s.seeksHome() {
+			return errNotHome
 		}
 		if _, waiting := s.spool.Usage(); waiting > 0 {
 			s.askIfBusy()
@@ -116,7 +121,7 @@ func (s *Shipper) learnRestore(ctx context.Context) bool {
 
 func (s *Shipper) status() Status {
 	st := Status{
-		Shipper: s.cluster.Self().Name, Size: s.cluster.Size(),
+		Shipper: s.cluster.Self().Name, Size: s.cluster.Size(), Version: version.Group(),
 		BitsPerSecond: s.cfg.BitsPerSecond, UsedBitsPerSecond: s.pacer.bitsPerSecond(), Nodes: Nodes(s.cluster),
 	}
 	st.DropKeys = RegionDrops(s.cluster, s.cfg.DropKeys)

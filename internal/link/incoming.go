@@ -15,10 +15,8 @@ import (
 	"tracefold/internal/model/text"
 )
 
-// stallLimit is how long Receiver.Prepare may wait while no chunk comes, since other regions may wait for it.
+// stallLimit is how long a delivery may wait while no chunk comes, if another of its region is waiting behind it.
 const stallLimit = 3 * time.Second
-
-func isStall(idle time.Duration) bool { return idle > stallLimit }
 
 // restRef names the upload that has a model without its names.
 type restRef struct {
@@ -85,6 +83,10 @@ func (s *Server) complete(ctx context.Context, region string, p *SentWindow, bas
 	if in.draft, err = model.PatchNames(base, names, rest.Bytes); err != nil || int64(len(in.draft.Bytes)) != p.ModelBytes {
 		return nil, errNoBase
 	}
+	// Its shipper may be dead. The chunks are kept, so little is lost by giving way. A short stall must not cost the receiver its work, though.
+	isStall := func(idle time.Duration) bool {
+		return idle > callLimit || idle > stallLimit && s.deliveries(region).Load() > 1
+	}
 	var stalled atomic.Bool
 	prepared := s.receiver.Prepare(ctx, region, p.Entry, func(offset, n int64) ([]byte, error) {
 		if stalled.Load() || !in.await(ctx, int(offset), int(offset+n), isStall) {
@@ -93,10 +95,7 @@ func (s *Server) complete(ctx context.Context, region string, p *SentWindow, bas
 		}
 		return in.draft.Bytes[offset : offset+n : offset+n], nil
 	})
-	// Its shipper may be dead. The chunks are kept, so little is lost by giving way.
-	if !in.await(ctx, 0, len(in.draft.Bytes), func(idle time.Duration) bool {
-		return idle > callLimit || isStall(idle) && s.deliveries(region).Load() > 1
-	}) {
+	if !in.await(ctx, 0, len(in.draft.Bytes), isStall) {
 		return nil, errMissing
 	}
 	p.LinkBytes += int64(rest.Bytes)

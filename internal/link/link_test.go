@@ -54,6 +54,39 @@ type receiver struct {
 	forgets  bool                    // it has no model to give as a base
 	after    func([]link.SentWindow) // runs once a delivery is durable
 	busy     time.Duration           // what a delivery takes
+	home     string                  // if set, the other nodes send the region elsewhere
+	beat     time.Duration           // what a heartbeat takes at a node that has had a delivery
+	takers   []string                // the node of each delivery
+}
+
+// atNode is the receiver behind one node.
+type atNode struct {
+	*receiver
+	name string
+}
+
+func (n atNode) Elsewhere(region string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.receiver.Elsewhere(region) || n.home != "" && n.home != n.name
+}
+
+func (n atNode) Deliver(ctx context.Context, region string, parcels []link.SentWindow) error {
+	n.mu.Lock()
+	n.takers = append(n.takers, n.name)
+	n.mu.Unlock()
+	return n.receiver.Deliver(ctx, region, parcels)
+}
+
+func (n atNode) Heard(ctx context.Context, region string, status link.Status) (string, error) {
+	n.mu.Lock()
+	var takes time.Duration
+	if slices.Contains(n.takers, n.name) {
+		takes = n.beat
+	}
+	n.mu.Unlock()
+	clock.Sleep(ctx, takes)
+	return n.receiver.Heard(ctx, region, status)
 }
 
 func (r *receiver) Deliver(ctx context.Context, region string, parcels []link.SentWindow) error {
@@ -151,7 +184,7 @@ func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test 
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := link.NewServer(n.Creds, r.receiver)
+			s := link.NewServer(n.Creds, atNode{r.receiver, n.Name})
 			s.Busy = r.decoding.Load
 			s.HandleLane("echo", func(_ context.Context, region string, body []byte) ([]byte, error) {
 				r.laned.Add(int64(len(body)))
@@ -370,7 +403,7 @@ func TestTheCenterBeginsOnAModelThatIsStillCrossing(t *testing.T) {
 		if r.sentWindows("r1")[0].Prepared == nil || r.arrived[0].Sub(r.prepared[0]) < 5*time.Second {
 			t.Errorf("it began at %v on a model that was whole at %v", r.prepared, r.arrived)
 		}
-		// What it made of a model that stalled is dropped, and the upload goes on.
+		// After a stall the upload goes on. What the center made of the model outlasts a short one.
 		for _, cut := range []time.Duration{4 * time.Second, 20 * time.Second, 2 * time.Minute} {
 			before := r.wan.Sent()
 			r.seal(file)
@@ -381,6 +414,9 @@ func TestTheCenterBeginsOnAModelThatIsStillCrossing(t *testing.T) {
 			r.Drain(time.Minute)
 			if sent := r.wan.Sent() - before; sent > int64(len(file))*3/2 {
 				t.Errorf("a model of %d bytes took %d on the link", len(file), sent)
+			}
+			if all := r.sentWindows("r1"); cut < 5*time.Second && all[len(all)-1].Prepared == nil {
+				t.Errorf("a stall of %v cost the center its work", cut)
 			}
 		}
 		// A center that has lost the model's base refuses the difference, but keeps the rest of the upload.

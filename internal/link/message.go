@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/version"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 )
@@ -36,6 +37,9 @@ type Status struct {
 	Restored time.Time `json:"restored,omitzero"`
 	// Since is the start of the first window that any center has listed for the region.
 	Since time.Time `json:"since,omitzero"`
+
+	// Version is the region's group version, in which the center must write to it. Releases up to 1672ed94 do not send it.
+	Version version.Number `json:"version,omitempty"`
 
 	// DropKeys is RegionDrops. It is nil only from a release that did not send it.
 	DropKeys []string `json:"drop_keys,omitzero"`

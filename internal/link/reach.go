@@ -24,15 +24,20 @@ type search struct {
 
 // reach tries the centers in turn, without waiting for earlier tries to fail,
 // and returns a session with the first that answers, or nil if ctx ends. It
-// prefers the center it starts with, which may hold part of an upload.
-func (t *term) reach(ctx context.Context, start int) *session {
+// prefers the center it starts with, which may hold part of an upload. If that is the one
+// which is taken to be busy, it tries no other until that one counts as silent.
+func (t *term) reach(ctx context.Context, start int, busy string) *session {
 	f := &search{t, make(chan *session), make(chan struct{}), rate.Sometimes{Interval: time.Minute}}
 	defer close(f.done)
 	centers := t.cfg.Centers
 	preferred := centers[start%len(centers)]
 	interval := t.probeEvery()
 
-	s := f.try(ctx, preferred, interval, "")
+	first := interval
+	if preferred == busy {
+		first = max(interval, minPatience)
+	}
+	s := f.try(ctx, preferred, first, "")
 	for i := start + 1; s == nil && ctx.Err() == nil; i++ {
 		s = f.try(ctx, centers[i%len(centers)], interval, "")
 	}

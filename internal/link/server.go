@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,6 +19,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/tcp"
+	"tracefold/internal/base/version"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/pki"
 )
@@ -54,6 +56,8 @@ type Receiver interface {
 type Server struct {
 	// Now is the wall clock that regions are told. Set it before Serve.
 	Now func() time.Time
+	// Version returns the center's group version. Set it before Serve.
+	Version func() version.Number
 	// Busy, if set before Serve, reports whether this node is summing models.
 	Busy func() bool
 	// First, if set before Serve, returns the start of a region's first window, or zero.
@@ -74,7 +78,7 @@ type Server struct {
 // NewServer returns a server that hands what arrives to receiver.
 func NewServer(creds *pki.Credentials, receiver Receiver) *Server {
 	return &Server{
-		Now: time.Now, creds: creds,
+		Now: time.Now, Version: version.Group, creds: creds,
 		tls:      creds.ServerTLS(func(id pki.Identity) bool { return id.Role == pki.Edge }),
 		receiver: receiver, lanes: map[string]LaneHandler{}, fetches: map[string]fetchHandler{},
 		complain: rate.Sometimes{Interval: 10 * time.Second},
@@ -185,6 +189,8 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 		return s.withdrawn(body), nil
 	case routeSince:
 		return s.since(region), nil
+	case routeVersion:
+		return fmt.Append(nil, s.Version()), nil
 	case routeRace:
 		return nil, nil
 	case routeDeliver:
@@ -245,7 +251,7 @@ func (s *Server) status(ctx context.Context, region string, body []byte) ([]byte
 	if s.receiver.Elsewhere(region) {
 		tip += elsewhere
 	}
-	return fmt.Append(nil, tip, clockAt, s.Now().UnixNano()), err
+	return fmt.Append(nil, tip, clockAt, s.Now().UnixNano()), cmp.Or(err, s.checkVersion(status.Version))
 }
 
 func (s *Server) deliver(ctx context.Context, region string, body []byte) error {
@@ -260,7 +266,11 @@ func (s *Server) deliver(ctx context.Context, region string, body []byte) error 
 	if err == nil {
 		err = s.receiver.Deliver(ctx, region, parcels)
 	}
-	slog.Debug("Took a delivery", "region", region, "rebuild_and_prepare", rebuilt.Sub(began), "apply", time.Since(rebuilt), "err", err)
+	if err == nil && len(parcels) > 0 {
+		last := parcels[len(parcels)-1].Start
+		slog.Info("Took a delivery", "region", region, "window", last.UTC(), "windows", len(parcels), "rebuild_and_prepare", rebuilt.Sub(began).Round(time.Millisecond),
+			"apply", time.Since(rebuilt).Round(time.Millisecond), "age", clock.Age(last.UnixNano()))
+	}
 	if err == nil || errors.Is(err, errNoBase) {
 		for _, name := range rests {
 			s.uploads.remove(region, name)

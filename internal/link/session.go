@@ -38,6 +38,7 @@ type session struct {
 	slots    chan struct{} // one for each further chunk that may be in flight
 	refusals refusals
 	isBusy   atomic.Bool // the center node said so when it was last asked
+	advised  atomic.Bool // its last heartbeat's reply sent the region elsewhere
 	// paused is since when no model has needed the link, or nil.
 	paused atomic.Pointer[time.Time]
 	// sentEarly is when a part of an uncommitted model last needed it, or nil.

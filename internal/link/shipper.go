@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -97,6 +98,7 @@ type Shipper struct {
 	creds    *pki.Credentials
 	pacer    *pacer
 	moves    *rate.Limiter // see betweenWindows; they are bounded since no node may be better
+	homings  *rate.Limiter // see seeksHome
 	gaveWay  atomic.Int64  // times since this node last had a window confirmed
 	reading  atomic.Pointer[reading]
 	inOffice atomic.Pointer[term]
@@ -115,7 +117,8 @@ func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, c
 	bytesPerSecond := cfg.BitsPerSecond / 8
 	s := &Shipper{
 		cfg: cfg, spool: sp, cluster: cluster, network: network, creds: creds,
-		moves: rate.NewLimiter(rate.Every(5*time.Minute), 3*len(cfg.Centers)),
+		moves:   rate.NewLimiter(rate.Every(5*time.Minute), 3*len(cfg.Centers)),
+		homings: rate.NewLimiter(rate.Every(homingEvery), homingBurst),
 		// Larger chunks stay longer in flight, which the pacer charges for. Smaller ones have more overhead.
 		chunk: int(min(max(min(bytesPerSecond/5, 32_000), bytesPerSecond/80, minChunk), maxChunk)),
 		// At 150 ms and 0.5% loss, one connection carries about 70 kB/s in such chunks.
@@ -244,14 +247,28 @@ func (t *term) run(ctx context.Context) {
 		thinning.Go(func() { t.answerer.giveWay(t.cfg.ReserveLimit) })
 	}
 	next := int(xxh3.HashString(t.creds.Identity().Region) % uint64(len(t.cfg.Centers)))
-	for ctx.Err() == nil {
-		s := t.reach(ctx, next)
+	// A node that is busy with the region's model is slow to answer too, and another would have to begin the model again.
+	var busy string
+	for passes := 0; ctx.Err() == nil; {
+		s := t.reach(ctx, next, busy)
 		if s == nil {
 			return
 		}
 		next = slices.Index(t.cfg.Centers, s.addr)
+		if passes == 0 && s.seeksHome() {
+			passes = len(t.cfg.Centers)
+		}
+		if passes > 0 && s.advised.Load() { // on its way home, a region delivers nothing
+			s.end(errNotHome)
+			next, passes = next+1, passes-1
+			busy = t.cfg.Centers[next%len(t.cfg.Centers)] // its home may be slow to answer
+			continue
+		}
 		t.flight.session.Store(s)
 		err := s.serve()
+		if busy, passes = "", 0; s.isBusy.Load() && (errors.Is(err, os.ErrDeadlineExceeded) || errors.As(err, new(refusal))) {
+			busy = s.addr
+		}
 		won, isOutpaced := errors.AsType[outpaced](err)
 		switch u, unreadable := errors.AsType[Unreadable](err); {
 		case ctx.Err() != nil:
@@ -266,6 +283,9 @@ func (t *term) run(ctx context.Context) {
 		case errors.Is(err, errElsewhere):
 			next++
 			continue
+		case errors.Is(err, errNotHome):
+			next, passes = next+1, len(t.cfg.Centers)-1
+			busy = t.cfg.Centers[next%len(t.cfg.Centers)]
 		case errors.Is(err, spool.ErrChanged):
 			t.queue = queue{}
 			clock.Sleep(ctx, time.Second)

@@ -55,13 +55,13 @@ func (s *seats) occupy(g *group.Group, p *placer) {
 		c.next, c.end = next, next+paths[i].occupied(s.counts)
 		s.services[i], next = uint64(p.rows[g.Paths[i].Row].service), c.end
 	}
-	s.occupants = slices.Grow(s.occupants, next-len(s.occupants))[:next]
+	s.occupants = reuse.Reserve(s.occupants, next-len(s.occupants))[:next]
 	for i := range g.Blocks {
 		b := &g.Blocks[i]
 		for j := range b.Cells {
 			s.beginCell(g, b, &b.Cells[j], &paths[b.Cells[j].Path])
 		}
-		s.sites = g.Sites(s.sites, b)
+		s.sites = g.Sites(reuse.Reserve(s.sites[:0], int(b.Spans)), b)
 		s.scopes = g.Scopes(s.scopes, i, s.sites, s.services, &s.sets)
 		site, ends := 0, b.Ends
 		for _, run := range b.Roots {
@@ -139,9 +139,9 @@ func (p *placer) keep(s *seats) {
 			at.occupants = make([][]values.Occupant, at.AllClasses())
 		}
 		list := at.occupants[at.class]
-		if list == nil && at.Bands(at.class) > 0 {
+		if need := len(list) + len(own); need > cap(list) && at.Bands(at.class) > 0 {
 			const trusted = 1 << 10 // times as many as have come, since a damaged layout may say any number
-			list = make([]values.Occupant, 0, min(int(at.ClassSpans(at.class)), trusted*len(own)))
+			list = slices.Grow(list, max(min(int(at.ClassSpans(at.class)), trusted*need), need)-len(list))
 		}
 		for _, o := range own {
 			o.Set = p.renumbered[o.Set]

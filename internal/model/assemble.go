@@ -80,7 +80,12 @@ func (a *assembler) encode() Head {
 	a.flat = *a.flat.WithRootsMixed(func(row uint32) bool { return a.owners[row].scale < hist.FineScale }) // the smallest model must fit a full spool
 	for i, irregular := range a.flat.Irregular() {                                                         // whoever started their trees
 		c := &a.flat.Cells[i]
-		a.spans[c.Window] += c.Durations.Count()
+		if a.spans[c.Window] += c.Durations.Count(); c.Counted {
+			if a.owners[c.Row].count(c.Window, c.Durations.Count()); c.Repeats {
+				a.owners[c.Row].lose(GaveUpShapes)
+			}
+			continue
+		}
 		if irregular {
 			a.owners[c.Row].lose(GaveUpShapes)
 		}
@@ -306,14 +311,15 @@ func (a *assembler) digest() *digest {
 }
 
 func (s *account) flag(refused bool) *flag {
-	f := &flag{service: s.name, gaveUp: slices.Clone(s.gaveUp), scale: s.scale, windows: map[int64]bool{}}
+	f := &flag{service: s.name, gaveUp: slices.Clone(s.gaveUp), scale: s.scale, windows: map[int64]bool{}, counted: s.counted}
 	if len(s.rows) == 0 {
 		f.scale = hist.FineScale
 	}
 	for what, lost := range map[string]bool{GaveUpPrecision: f.scale < hist.FineScale, GaveUpServices: refused,
 		GaveUpLargeTraces: s.marks&markSplit != 0, GaveUpShapes: s.marks&markFlat != 0,
 		GaveUpCallerKeys: s.marks&markCallerKeys != 0, GaveUpCalleeKeys: s.marks&markCalleeKeys != 0,
-		GaveUpCallers: s.marks&markCallers != 0, GaveUpShared: s.marks&markShared != 0} {
+		GaveUpCallers: s.marks&markCallers != 0, GaveUpShared: s.marks&markShared != 0,
+		GaveUpStacks: s.marks&markTotals != 0, GaveUpWholeTraces: len(s.counted) > 0} {
 		if lost {
 			f.gaveUp = append(f.gaveUp, what)
 		}

@@ -25,12 +25,20 @@ type Body struct {
 	Parts  [PartKinds][]byte // which go into the files as they are
 }
 
-// OfferedTrees returns the TreesPart that Offer has encoded, if any. Most plans leave it as it is.
-func (m *Merger) OfferedTrees() []byte {
+// Offered returns the trees and keys that Offer has encoded, if any. Most plans leave them as they are.
+func (m *Merger) Offered() (parts [PartKinds][]byte) {
 	if m.finest == nil {
-		return nil
+		return parts
 	}
-	return m.finest.encoded.Parts[TreesPart]
+	return m.finest.encoded.Parts
+}
+
+// SetOffered replaces what Offered returns. Those parts are most of what a Merger keeps for its plan, so a caller
+// may take them away meanwhile. It must put the same bytes back before Encode.
+func (m *Merger) SetOffered(parts [PartKinds][]byte) {
+	if m.finest != nil {
+		m.finest.encoded.Parts = parts
+	}
 }
 
 // PartRef names one of a Body's Parts.

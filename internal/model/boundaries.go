@@ -139,7 +139,7 @@ func (f *Fitter) roleOf(spans []span.Skeleton, i int32) (role spanRole) {
 }
 
 // queries reports whether a span calls a database.
-func (f *Fitter) queries(s *span.Skeleton) bool { return f.layers.span(s).Target == call.Database }
+func (f *Fitter) queries(s *span.Skeleton) bool { return f.layers.gist(s).target == call.Database }
 
 // mayBeAskedFor reports whether a span that looks complete shows a reason for another region to want its key.
 // A call whose callee failed may have been tried again there, and a server that no call of its piece reached may share the id of a client there.

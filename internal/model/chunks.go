@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/model/flat"
 	"tracefold/internal/model/names"
 	"tracefold/internal/span/hist"
 )
@@ -24,7 +25,7 @@ func (f *Fitter) SealEach(order []int, fn func(slot int, part []byte)) {
 	}
 	f.values.Flush()
 	var b, table []byte
-	timelines := f.timelines.byService()
+	timelines, counted := f.timelines.byService(), f.countedBySlot()
 	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(slowQuantile))))
 	slow = f.timer.append(f.stretches.append(slow))
 	for _, slot := range order {
@@ -32,8 +33,15 @@ func (f *Fitter) SealEach(order []int, fn func(slot int, part []byte)) {
 			fn(slot, nil)
 			continue
 		}
-		if table = table[:0]; slot == flatRange && len(f.flat.Cells) > 0 {
-			table = f.flat.Append(table)
+		cells := new(flat.Table)
+		if slot == flatRange {
+			cells = &f.flat
+		}
+		if slot < Ranges {
+			f.counted.addTo(cells, counted[slot])
+		}
+		if table = table[:0]; len(cells.Cells) > 0 {
+			table = cells.Append(table)
 		}
 		b = binary.AppendUvarint(codec.AppendBytes(b[:0], table), uint64(len(services[slot])))
 		for _, s := range services[slot] {

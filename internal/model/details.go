@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/stitch"
@@ -41,7 +42,7 @@ func (f *Fitter) anchorStamp(spans []span.Skeleton, i int32, open bool) stitch.S
 	case unfinished:
 	case s.Kind == span.KindServer:
 		return stamp.Detailed(s.End, f.sign(s))
-	case client >= 0 && (inQuery || client == i && f.layers.span(s).Target == call.Request):
+	case client >= 0 && (inQuery || client == i && f.layers.gist(s).target == call.Request):
 		return stamp.Detailed(s.End, f.sign(&spans[client]))
 	}
 	return stamp
@@ -75,6 +76,13 @@ func (f *Fitter) fragmentStamp(s *span.Skeleton) stitch.Stamp {
 type signs struct {
 	epoch            uint64 // of the catalog
 	servers, queries []uint16
+}
+
+// prefetch begins to load the sign of a span that may be a query.
+func (c *signs) prefetch(s *span.Skeleton) {
+	if s.Kind == span.KindClient {
+		prefetch.At(c.queries, int(s.Form))
+	}
 }
 
 // sign is layers.sign, as far as a stamp keeps it.
@@ -114,7 +122,7 @@ func (l *layers) sign(s *span.Skeleton) uint64 {
 		return l.batch.Resource(l.batch.Variables[s.First].Value()).Hash | 1<<63
 	case s.Kind == span.KindConsumer:
 		text = spelling.Replace(strings.ToLower(l.text(s, "messaging.system.name", "messaging.system")))
-	case l.span(s).Target == call.Database:
+	case l.gist(s).target == call.Database:
 		text = l.text(s, span.KeyScopeName)
 	default:
 		text = lastPart(l.path(s))

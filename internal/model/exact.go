@@ -128,7 +128,11 @@ func (g graph) labelFlat(cells *flat.Table, pairs []flat.Call, fn func(note, *fl
 		c := &cells.Cells[i]
 		own, left := g.span(c.Row).Own, slices.Clone(c.Durations)
 		add(uint32(i), share{label: own.Label(call.Above{})}, c.Roots, false)
-		add(uint32(i), share{label: own.Label(call.Above{Missing: true})}, c.Fragments, false)
+		label := own.Label(call.Above{Missing: true})
+		if c.Counted { // it may have been received from anyone
+			label &= call.Sent | call.Polled
+		}
+		add(uint32(i), share{label: label}, c.Fragments, false)
 		for _, n := range notes[i] {
 			if n.label != 0 {
 				fn(n, c, left)
@@ -157,7 +161,7 @@ func (g graph) abovesOfFlat(cells *flat.Table, pairs []flat.Call) [][]call.Above
 			reach(entry{uint32(i), call.Above{}})
 		}
 		if c.Fragments > 0 {
-			reach(entry{uint32(i), call.Above{Missing: true}})
+			reach(entry{uint32(i), call.Above{Missing: !c.Counted}})
 		}
 	}
 	for next := 0; len(todo) > 0 || next < len(aboves); {

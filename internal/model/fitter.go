@@ -29,6 +29,7 @@ const (
 	markCalleeKeys // a root of it that was counted flat may share its id with a client
 	markCallers    // a fragment of it was counted flat, and another service may have called that
 	markShared     // as markFlat, but the tree only lost its shared values
+	markTotals     // only the totals of some of its profiles were counted
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
@@ -58,6 +59,7 @@ type Fitter struct {
 	spans     uint64
 	tops      hist.Histogram // the durations of pieces
 	flat      flat.Table     // what came after the logs were full
+	counted   countedSpans
 	values    *values.Log
 	finder    *shared.Finder
 	stacks    *stacks.Table
@@ -137,7 +139,7 @@ func (f *Fitter) Next() *Fitter {
 	f.finder.Next()
 	next := newFitter(f.cfg, f.names.Next(), f.values.Next(), f.finder)
 	next.novel.before, next.sharers, next.direct = f.novel.now, f.sharers, f.direct.next()
-	next.own, next.sent, next.layers.consumers = f.own, f.sent[:0], f.layers.consumers.age()
+	next.own, next.sent, next.layers = f.own, f.sent[:0], f.layers.next()
 	next.timer.cutoff = f.timer.slowness.cutoff(2 * f.timer.spans) // or it would log all times until it had its part
 	if next.names.Epoch == f.names.Epoch && f.serial < math.MaxUint16 {
 		next.epoch, next.sent, next.serial = f.epoch, f.sent, f.serial+1
@@ -185,13 +187,17 @@ func (f *Fitter) name(row uint32, slot int) {
 
 // AddTrace is Add for one trace of whole spans.
 func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (candidate Candidate) {
+	f.Add(f.batchOf(id, spans), func(_ span.TraceID, _ []span.Skeleton, why Candidate) { candidate |= why })
+	return candidate
+}
+
+func (f *Fitter) batchOf(id span.TraceID, spans []span.Span) *span.Batch {
 	if f.own == nil {
 		f.own = span.NewBatch(f.cfg.MemoryBytes / 2)
 	}
 	f.own.Reset()
 	f.own.AddTrace(id, spans)
-	f.Add(f.own, func(_ span.TraceID, _ []span.Skeleton, why Candidate) { candidate |= why })
-	return candidate
+	return f.own
 }
 
 // Add adds traces whose spans are in any order and have any flaws, once duplicates are removed and bad clocks
@@ -236,13 +242,13 @@ func (f *Fitter) Suspects() (services []uint64) {
 	return slices.Compact(services)
 }
 
-// number finds and counts the row of each span of the batch.
-func (f *Fitter) number() {
+// numberRows sets f.sent for the row of each span of the batch, and counts the span there.
+func (f *Fitter) numberRows() {
 	b := f.batch
 	if f.epoch != b.Epoch {
 		f.epoch, f.sent = b.Epoch, f.sent[:0]
 	}
-	f.sent, f.all = reuse.Extend(f.sent, b.Rows()), reuse.Resize(f.all, len(b.Spans))
+	f.sent = reuse.Extend(f.sent, b.Rows())
 	for i := range b.Spans {
 		prefetch.At(f.sent, int(b.Spans[i].Row))
 	}
@@ -257,23 +263,37 @@ func (f *Fitter) number() {
 		if row.window != f.serial && (!row.own || !f.names.Again(row.number)) {
 			*row = f.admit(b.Row(s.Row))
 		}
-		row.window = f.serial
-		prefetch.At(f.named, int(row.number)*f.stride())
-		n := &f.all[i]
-		n.Service, n.Row, n.Number, n.Caller, n.Bucket, n.Status = row.service, row.hash, row.number, 0, hist.Fine(s.Duration()), s.Status
-		if s.Status > span.StatusError {
-			n.Status = span.StatusUnset
-		}
-		if s.Flags&span.BadClock != 0 {
+		if row.window = f.serial; s.Flags&span.BadClock != 0 {
 			f.names.Service(row.number).Marks |= markBadClock
 		}
+		f.timelines.prefetch(row.service)
+	}
+	for i := range b.Spans { // apart, so that its cache misses overlap
+		f.names.Count(f.sent[b.Spans[i].Row].number)
+	}
+}
+
+// number is numberRows, and also sets f.all.
+func (f *Fitter) number() {
+	b := f.batch
+	f.numberRows()
+	f.all = reuse.Resize(f.all, len(b.Spans))
+	for i := range b.Spans {
+		s, n := &b.Spans[i], &f.all[i]
+		row := &f.sent[s.Row]
+		prefetch.At(f.named, int(row.number)*f.stride())
+		n.Service, n.Row, n.Number, n.Caller, n.Bucket, n.Status = row.service, row.hash, row.number, 0, hist.Fine(s.Duration()), statusOf(s)
 		f.values.Prefetch(b, s, n.Status)
 		f.finder.Prefetch(b, s)
-		f.timelines.prefetch(n.Service)
+		f.signs.prefetch(s)
 	}
-	for i := range f.all { // apart, so that its cache misses overlap
-		f.names.Count(f.all[i].Number)
+}
+
+func statusOf(s *span.Skeleton) span.Status {
+	if s.Status > span.StatusError {
+		return span.StatusUnset
 	}
+	return s.Status
 }
 
 func (f *Fitter) admit(row *span.Row) sentRow {
@@ -469,7 +489,7 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 
 // Bytes is about what the window holds, with the chunks that it has handed over.
 func (f *Fitter) Bytes() int64 {
-	return f.treeRoom.used + f.keyBytes + f.sharedRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
+	return f.treeRoom.used + f.keyBytes + f.sharedRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.counted.bytes() + f.timelines.bytes()
 }
 
 // Allow lets the log of values grow by about so many more bytes, within the Config's bounds. Only that
@@ -481,4 +501,4 @@ func (f *Fitter) Allow(more int64) {
 
 // Full reports whether even the flat table has used up its memory. Counts are never
 // given up, so the Fitter still takes spans, and the caller must stem them.
-func (f *Fitter) Full() bool { return f.flat.Bytes() > f.cfg.MemoryBytes/2 }
+func (f *Fitter) Full() bool { return f.flat.Bytes()+f.counted.bytes() > f.cfg.MemoryBytes/2 }

@@ -22,6 +22,8 @@ const (
 	GaveUpIDs         = "ids in operation names"
 	GaveUpNames       = "rare operation names"
 	GaveUpServices    = "service names"
+	// GaveUpWholeTraces is only in a Summary, and not in Service.GaveUp, since the traces that are kept have lost nothing.
+	GaveUpWholeTraces = "whole traces"
 )
 
 // NamesLostKeys reports whether the model flags each service that lost keys. One before version 4 flags

@@ -17,7 +17,10 @@ import (
 // under which caller. So a note that covers only some of a histogram's spans gets a proportional share of its durations.
 func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 	add := func(n note, c *flat.Cell, from hist.Histogram) {
-		n.from, n.scale = uint32(len(l.bins)), uint8(c.Grid.Scale)
+		n.from, n.scale, n.loose = uint32(len(l.bins)), uint8(c.Grid.Scale), c.Loose
+		if c.Counted {
+			n.outcome = noCallee // so that no call gets these durations
+		}
 		if from != nil {
 			n.guessed = n.guessed || n.count < c.Durations.Count() && len(c.Durations) > 1
 			assign(from, n.count, func(index uint16, count uint64) { l.bins = appendBin(l.bins, c.Grid.Index(index), uint32(count)) })
@@ -60,6 +63,9 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		}
 		add(note{own: c.Key, count: roots, inSum: true, root: true, guessed: unsure[i]}, c, all)
 		add(note{own: c.Key, count: n - nested[i] - roots, inSum: true, guessed: unsure[i]}, c, all)
+		if c.Counted { // nothing is known of its calls
+			continue
+		}
 		if kind, open := g.facts[c.Row].Kind, n-min(n, settled[i]+nested[i]); kind.Calls() {
 			add(note{own: noRow, caller: c.Key, count: open, inEdge: true}, c, nil)
 		} else if kind.Serves() {

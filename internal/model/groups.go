@@ -74,20 +74,20 @@ func (g graph) unpack(cells *flat.Table, compress bool, into *scratch.File, visi
 	if err != nil {
 		return nil, nil, err
 	}
-	places := w.places
+	places, prefaced := w.places, compress && g.mayBeLean()
 	pack := func(number int) (*packedChunk, error) {
 		data, err := u.load(g.chunks[number].blob) // which may wait for the link, so not in a turn
 		if err != nil {
 			return nil, err
 		}
 		packed := packedChunks.Get()
-		packed.reset(compress, g.HasTimelines())
+		packed.reset(compress, g.HasTimelines(), prefaced)
 		background.InTurn(func() {
 			visit(number, func(yield func(*unpacked) bool) {
 				err = u.decode(g.chunks[number], data, func(each *unpacked) {
 					if len(packed.groups) == mostPacked {
 						w.add(packed)
-						packed.reset(compress, g.HasTimelines())
+						packed.reset(compress, g.HasTimelines(), prefaced)
 					}
 					packed.add(each, places)
 					yield(each)
@@ -114,6 +114,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, into *scratch.File, visi
 			return nil, nil, err
 		}
 		w.add(packed)
+		w.endChunk()
 		packedChunks.Put(packed)
 	}
 	arrange := places.arrangeOnce()

@@ -52,6 +52,7 @@ func (s *Service) hideRows(rows []*span.Row) error {
 // blankRows takes out of a service's rows the credentials that an earlier release let in. Rows and operations keep their hashes.
 func blankRows(rows []*span.Row, service string) {
 	var stored, shown *span.Op
+	blanked := map[*span.Pair]*span.Pair{} // rows share their pairs
 	for _, row := range rows {
 		if row.Op != stored {
 			stored, shown = row.Op, row.Op
@@ -62,12 +63,22 @@ func blankRows(rows []*span.Row, service string) {
 		}
 		row.Op = shown
 		for i, p := range row.Dimensions {
-			if value := redact.Stored(p.Key, p.Value); value != p.Value {
-				row.Dimensions[i] = span.NewPair(p.Key, p.Type, value)
-				row.Dimensions[i].Added = p.Added
+			if blanked[p] == nil {
+				blanked[p] = blankDimension(p)
 			}
+			row.Dimensions[i] = blanked[p]
 		}
 	}
+}
+
+func blankDimension(p *span.Pair) *span.Pair {
+	value := redact.Stored(p.Key, p.Value)
+	if value == p.Value {
+		return p
+	}
+	blank := span.NewPair(p.Key, p.Type, value)
+	blank.Added = p.Added
+	return blank
 }
 
 // Shown returns the service's name, which after Hide has no credential.

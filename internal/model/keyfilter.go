@@ -43,16 +43,38 @@ func placeKey(words []byte, key stitch.Key) (word []byte, mask uint64) {
 
 // lacks reports whether the file surely has no end with a key.
 func (k *keyFilter) lacks(f file, filters *spares, key stitch.Key) (bool, error) {
-	if k.size == 0 {
-		return false, nil
-	}
-	words, err := k.words.get(filters, func(bytes *atomic.Int64) ([]byte, error) {
-		bytes.Add(k.size)
-		return f.load(k.blob)
-	})
+	words, err := k.load(f, filters)
 	if err != nil || len(words) < 8 {
 		return false, err
 	}
 	word, mask := placeKey(words, key)
 	return binary.LittleEndian.Uint64(word)&mask != mask, nil
+}
+
+func (k *keyFilter) load(f file, filters *spares) ([]byte, error) {
+	if k.size == 0 {
+		return nil, nil
+	}
+	return k.words.get(filters, func(bytes *atomic.Int64) ([]byte, error) {
+		bytes.Add(k.size)
+		return f.load(k.blob)
+	})
+}
+
+// LoadKeyFilter reads what every call of Ends needs, so that a caller can do that for many models at once.
+func (m *Model) LoadKeyFilter() error {
+	x, err := m.openQueryIndex()
+	if err == nil {
+		_, err = x.keys.load(x.file, &m.filters)
+	}
+	return err
+}
+
+// LoadKeyFilter is that of a Model, for WithKey.
+func (a *Answered) LoadKeyFilter() error {
+	_, err := a.fromLatest(func(f *answeredFile) ([]stitch.End, error) {
+		_, err := f.keys.load(f.file, &f.filters)
+		return nil, err
+	})
+	return err
 }

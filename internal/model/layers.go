@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/tree"
@@ -19,8 +22,11 @@ type layers struct {
 	batch *span.Batch
 	epoch uint64       // of its catalog
 	rows  []*call.Span // by their numbers there
+	gists []gist       // likewise
 
 	consumers consumers // may be nil
+	// onlyRequests leaves out the findings that bear only on calls.
+	onlyRequests bool
 
 	// Of the trace at hand.
 	spans    []span.Skeleton
@@ -29,10 +35,22 @@ type layers struct {
 	driven   []driven
 	linker   tree.Linker
 	linked   bool
+	siblings []int32       // the memory of judgeSiblings
 	tasked   []bool        // by span: it receives, and has a call.Task under it
 	counts   []int32       // of the servers under each span, after that of those at the top
 	servers  map[int32]int // see serversUnder; nil until it is needed
 }
+
+// gist is what is asked of the row of nearly every span. A row's call.Span and its strings are three cache misses, and the gists of a busy shard fit in a megabyte.
+type gist struct {
+	namespace uint32    // a hash, or noNamespace; 0 until the gist is known
+	kind      span.Kind // as call.Of has it, which takes a call that only wraps another for an internal span
+	target    call.Target
+	apart     bool
+	direct    bool // noteDirect has seen a call of it in this window
+}
+
+const noNamespace = 2 // the hashes are odd
 
 type finding struct {
 	place int32
@@ -42,7 +60,12 @@ type finding struct {
 // Nested returns call.Nested for each span of a trace, as a shard that gets them together has it.
 // polls says whether a root span that receives is an empty poll, given its place and its row, though the trace does not show that.
 func Nested(spans []span.Span, polls func(int, *span.Row) bool) []bool {
-	b, l, nested := span.NewBatch(0), new(layers), make([]bool, len(spans))
+	return new(layers).nested(span.NewBatch(0), spans, polls)
+}
+
+// nested is Nested, in an empty batch.
+func (l *layers) nested(b *span.Batch, spans []span.Span, polls func(int, *span.Row) bool) []bool {
+	nested := make([]bool, len(spans))
 	b.AddTrace(span.TraceID{1}, spans)
 	l.mark(b)
 	l.linker.Link(b.Spans, nil)
@@ -59,7 +82,11 @@ func Nested(spans []span.Span, polls func(int, *span.Row) bool) []bool {
 // mark also leaves each trace's parents in the batch.
 func (l *layers) mark(b *span.Batch) {
 	if l.batch = b; l.epoch != b.Epoch {
-		l.epoch, l.rows = b.Epoch, nil
+		l.epoch, l.rows, l.gists = b.Epoch, nil, nil
+	}
+	l.gists = reuse.Extend(l.gists, b.Rows())
+	for i := range b.Spans {
+		prefetch.At(l.gists, int(b.Spans[i].Row))
 	}
 	b.Parents = reuse.Extend(b.Parents, len(b.Spans))
 	for i := range b.Traces {
@@ -92,6 +119,42 @@ func (l *layers) span(s *span.Skeleton) *call.Span {
 	return l.rows[s.Row]
 }
 
+func (l *layers) gist(s *span.Skeleton) *gist {
+	if int(s.Row) < len(l.gists) && l.gists[s.Row].namespace != 0 {
+		return &l.gists[s.Row]
+	}
+	return l.newGist(s)
+}
+
+func (l *layers) newGist(s *span.Skeleton) *gist {
+	own := l.span(s)
+	l.gists = reuse.Extend(l.gists, l.batch.Rows())
+	g := &l.gists[s.Row]
+	if g.namespace, g.kind, g.target, g.apart = noNamespace, own.Kind, own.Target, own.Apart; own.Namespace != "" {
+		g.namespace = uint32(xxh3.HashString(own.Namespace)) | 1
+	}
+	return g
+}
+
+func (l *layers) target(i int32) call.Target { return l.gist(&l.spans[i]).target }
+
+// next returns the layers for the next window, which take over what is known of rows.
+func (l *layers) next() layers {
+	for i := range l.gists {
+		l.gists[i].direct = false
+	}
+	return layers{epoch: l.epoch, rows: l.rows, gists: l.gists, consumers: l.consumers.age()}
+}
+
+// crosses is call.Crosses.
+func (l *layers) crosses(parent, child *span.Skeleton) bool {
+	if parent.Service != child.Service {
+		return true
+	}
+	a, b := l.gist(parent).namespace, l.gist(child).namespace
+	return a != b && a != noNamespace && b != noNamespace
+}
+
 func (l *layers) at(i int32) *call.Span { return l.span(&l.spans[i]) }
 
 // find notes a finding. A span keeps its first.
@@ -102,34 +165,40 @@ func (l *layers) judge() {
 	l.tasked, l.servers = reuse.Zeroed(l.tasked, len(l.spans)), nil
 	var siblings, nameless, named, queries bool
 	for i := range int32(len(l.spans)) {
-		switch s, own := &l.spans[i], l.at(i); {
+		if l.onlyRequests && !called(&l.spans[i]) {
+			continue
+		}
+		switch s, target := &l.spans[i], l.target(i); {
 		case s.Kind == span.KindServer:
 			l.counts[l.parents[i]+1]++
 			siblings = siblings || s.Flags&span.LinksInTrace != 0 || l.counts[l.parents[i]+1] > 1
 			l.judgeRequest(i)
 			siblings = l.judgeWrapper(i) || siblings
-		case own.Target == call.Receives:
+		case target == call.Receives:
 		case s.Kind == span.KindConsumer:
 			l.judgeRequest(i)
 			l.judgeMessage(i)
 			l.consumers.add(l.batch.Row(s.Row))
 		case s.Kind != span.KindClient:
-		case own.Target == call.Database:
+		case target == call.Database:
 			queries = true
 			l.judgeQuery(i)
-		case own.Target == call.Host && l.attr(i, "rpc.method") != nil:
+		case target == call.Host && l.attr(i, "rpc.method") != nil:
 			l.find(i, call.Apart)
-		case own.Target == call.Request:
+		case target == call.Request:
 			named = true
 			l.judgeTransport(i)
 		default:
-			nameless = nameless || own.Target == call.None
+			nameless = nameless || target == call.None
 		}
 	}
 	for i := range int32(len(l.spans)) {
-		if own := l.at(i); own.Target == call.Receives {
+		if l.onlyRequests && l.spans[i].Kind != span.KindConsumer {
+			continue
+		}
+		if target := l.target(i); target == call.Receives {
 			l.judgeReceive(i)
-		} else if nameless && named && own.Kind == span.KindClient && own.Target == call.None {
+		} else if nameless && named && l.spans[i].Kind == span.KindClient && target == call.None {
 			l.judgeBeside(i)
 		}
 	}
@@ -145,7 +214,7 @@ func (l *layers) judge() {
 // above returns the nearest ancestor of a span that calls or serves, if it is in the same service, or else -1.
 func (l *layers) above(i int32) int32 {
 	const reach = 64 // as parents may form a cycle
-	for n, p := 0, l.parents[i]; n < reach && p >= 0 && l.spans[p].Service == l.spans[i].Service && !call.Crosses(l.at(p), l.at(i)); n, p = n+1, l.parents[p] {
+	for n, p := 0, l.parents[i]; n < reach && p >= 0 && !l.crosses(&l.spans[p], &l.spans[i]); n, p = n+1, l.parents[p] {
 		if caller(&l.spans[p]) || called(&l.spans[p]) {
 			return p
 		}
@@ -271,7 +340,7 @@ func (l *layers) serversUnder(outer int32) int {
 // judgeMessage compares a consumer span with the receive span above it. That is no request, unless it alone failed: then it stands for its last message.
 func (l *layers) judgeMessage(i int32) {
 	outer := l.above(i)
-	if outer < 0 || l.at(outer).Target != call.Receives {
+	if outer < 0 || l.target(outer) != call.Receives {
 		if l.parents[i] < 0 && l.spans[i].Parent != 0 && l.spans[i].Flags&span.LocalParent != 0 && l.at(i).Target == call.Topic {
 			l.find(i, call.Adrift)
 		}
@@ -345,11 +414,14 @@ func (l *layers) judgeWrapper(server int32) bool {
 // judgeTransport finds a call that spells its peer otherwise than the request under it, but had no time left to make another, or was over half done when its last try ended.
 func (l *layers) judgeTransport(i int32) {
 	outer := l.above(i)
-	if outer >= 0 && l.followsUp(i, outer) {
+	if outer < 0 || l.target(outer) != call.Host && l.target(outer) != call.Request { // as when it is a server
+		return
+	}
+	if l.followsUp(i, outer) {
 		l.find(i, call.Apart)
 		return
 	}
-	if outer < 0 || l.at(i).To == l.at(outer).To {
+	if l.at(i).To == l.at(outer).To {
 		return
 	}
 	in, out := &l.spans[i], &l.spans[outer]
@@ -372,7 +444,7 @@ func (l *layers) judgeTransport(i int32) {
 // followsUp reports whether a request is under another only because it was made in that one's callback, as a retry or a redirect is.
 // The other had its outcome before this one began, or is of the same library and had its response before this one ended.
 func (l *layers) followsUp(i, outer int32) bool {
-	if l.at(i).Target != call.Request || l.at(outer).Target != call.Request {
+	if l.target(i) != call.Request || l.target(outer) != call.Request {
 		return false
 	}
 	in, out := &l.spans[i], &l.spans[outer]
@@ -447,15 +519,15 @@ func (l *layers) takesMost(inner, outer int32) bool {
 func (l *layers) judgeCarried() {
 	carried := map[int32]bool{}
 	for i := range int32(len(l.spans)) {
-		if l.spans[i].Kind != span.KindClient || l.at(i).Stores() {
+		if l.spans[i].Kind != span.KindClient || l.target(i).Stores() {
 			continue
 		}
 		query := l.above(i)
-		if query >= 0 && l.at(query).Target == call.Database && !l.at(i).NamesNothing() && l.after(i, query) && !l.at(query).CarriedBy(l.at(i), false) {
+		if query >= 0 && l.target(query) == call.Database && !l.at(i).NamesNothing() && l.after(i, query) && !l.at(query).CarriedBy(l.at(i), false) {
 			l.find(i, call.Apart) // in its callback
 			continue
 		}
-		for n := 0; n < layerReach && query >= 0 && l.at(query).Target == call.Database; n, query = n+1, l.above(query) {
+		for n := 0; n < layerReach && query >= 0 && l.target(query) == call.Database; n, query = n+1, l.above(query) {
 			soFar, seen := carried[query]
 			carried[query] = (soFar || !seen) && l.at(query).CarriedBy(l.at(i), l.takesMost(i, query))
 		}
@@ -524,12 +596,18 @@ const layerReach = 8
 
 // judgeSiblings finds the second layers of server spans that are not under the first. Those take their parent from the request too, as MCP's servers do.
 func (l *layers) judgeSiblings() {
-	var servers []int32
+	var seen, repeated uint64 // a bit for each service
 	for i := range l.spans {
-		if l.spans[i].Kind == span.KindServer {
+		bit := uint64(bit(l.spans[i].Kind == span.KindServer)) << (l.spans[i].Service % 64)
+		seen, repeated = seen|bit, repeated|seen&bit
+	}
+	servers := l.siblings[:0]
+	for i := 0; i < len(l.spans) && repeated != 0; i++ {
+		if l.spans[i].Kind == span.KindServer && repeated>>(l.spans[i].Service%64)&1 == 1 {
 			servers = append(servers, int32(i))
 		}
 	}
+	l.siblings = servers
 	slices.SortFunc(servers, func(i, j int32) int {
 		a, b := &l.spans[i], &l.spans[j]
 		return cmp.Or(l.compareProcesses(i, j), cmp.Compare(a.Start, b.Start), cmp.Compare(b.End, a.End), cmp.Compare(a.ID, b.ID))
@@ -541,7 +619,9 @@ func (l *layers) judgeSiblings() {
 	}
 }
 
-func (l *layers) process(i int32) span.Value { return l.batch.Variables[l.spans[i].First].Value() }
+func (l *layers) process(i int32) uint64 {
+	return l.batch.Resource(l.batch.Variables[l.spans[i].First].Value()).Process
+}
 
 func (l *layers) compareProcesses(i, j int32) int {
 	return cmp.Or(cmp.Compare(l.spans[i].Service, l.spans[j].Service), cmp.Compare(l.process(i), l.process(j)))

@@ -16,7 +16,7 @@ type driven struct{ mapper, step int32 }
 // judgeQuery finds a callback's query, and notes a driver's under a mapper's.
 func (l *layers) judgeQuery(i int32) {
 	switch outer := l.above(i); {
-	case outer < 0 || l.at(outer).Target != call.Database || l.at(outer).To != l.at(i).To:
+	case outer < 0 || l.target(outer) != call.Database || l.at(outer).To != l.at(i).To:
 	case l.after(i, outer):
 		l.find(i, call.Apart)
 	case l.within(i, outer) && l.twoLibraries(i, outer):

@@ -139,6 +139,8 @@ func (m *Merger) add(r *codec.Reader, rows []uint32, glossary *[]byte) []uint32 
 		m.flat.Merge(table, rows)
 		if table.Err() != nil {
 			r.Fail("bad flat cells")
+		} else if m.flat.CallBytes() > m.cfg.mergeBytes()/2 { // each shard bounds its own, but each may have other pairs
+			m.flat = *m.flat.OnlyCounted()
 		}
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {

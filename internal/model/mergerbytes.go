@@ -12,9 +12,10 @@ func (m *Merger) Bytes() int64 {
 	}
 	if m.finest != nil {
 		encoded += len(m.finest.encoded.Report)
-		for _, part := range m.finest.encoded.Parts {
-			encoded += len(part)
-		}
+	}
+	offered := 0 // which is kept only once
+	for _, part := range m.Offered() {
+		offered += len(part)
 	}
 	for _, s := range m.order {
 		for _, rows := range s.stored {
@@ -23,5 +24,5 @@ func (m *Merger) Bytes() int64 {
 			}
 		}
 	}
-	return int64(len(m.offers)*int(unsafe.Sizeof(offer{}))+len(m.refs)*perRow+len(m.services)*nameCost+encoded*perEncoded) + m.stacks.Bytes() + m.flat.Bytes()
+	return int64(len(m.offers)*int(unsafe.Sizeof(offer{}))+len(m.refs)*perRow+len(m.services)*nameCost+encoded*perEncoded+offered) + m.stacks.Bytes() + m.flat.Bytes()
 }

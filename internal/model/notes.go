@@ -29,6 +29,7 @@ type note struct {
 	failed      bool // see Edge
 	orphan      bool // likewise
 	guessed     bool // its count or durations are assigned from a flat cell
+	loose       bool // see flat.Cell
 }
 
 // noteLog is the notes of a chunk, or of the flat cells.

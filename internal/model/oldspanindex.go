@@ -150,9 +150,7 @@ func (w *oldIndexWriter) thinnedFile() []byte {
 	if w.anchors > 0 {
 		index = append(binary.AppendUvarint(append(index, firstPiece), uint64(w.anchors)), w.index...)
 	}
-	format := spanIndexFormat
-	format.Version = 3
-	return slices.Concat(header(format, index), index, w.column, w.pages)
+	return slices.Concat(header(spanIndexFormat.As(3), index), index, w.column, w.pages)
 }
 
 // appendOldAnchor appends what readOldAnchor reads.

@@ -18,6 +18,15 @@ const versionLabelsAt = 13
 // AddLabelledProfile is AddProfile for a caller that knows which label gave the profile its version. Without then spares
 // the service's versions if only another such label is dropped. With no labels, any of them may have given it.
 func (f *Fitter) AddLabelledProfile(body []byte, end int64, labels stacks.VersionLabels) error {
+	return f.addProfile(body, end, labels, false)
+}
+
+// CountProfile is AddLabelledProfile for a profile of which only the totals are kept.
+func (f *Fitter) CountProfile(body []byte, end int64, labels stacks.VersionLabels) error {
+	return f.addProfile(body, end, labels, true)
+}
+
+func (f *Fitter) addProfile(body []byte, end int64, labels stacks.VersionLabels, totalsOnly bool) error {
 	service, err := stacks.ServiceOf(body)
 	if err == nil {
 		op := span.NewOp(service, "", 0)
@@ -28,6 +37,8 @@ func (f *Fitter) AddLabelledProfile(body []byte, end int64, labels stacks.Versio
 		owner.Marks |= uint16(labels) << versionLabelsAt
 		if f.stacks.TotalsOnly = isCountsOnly(f.CountsOnly, op.ServiceHash); f.stacks.TotalsOnly {
 			owner.Marks |= markCountsOnly
+		} else if f.stacks.TotalsOnly = totalsOnly; totalsOnly {
+			owner.Marks |= markTotals
 		}
 		err = f.stacks.Add(owner.Name, windowOf(end, f.cfg.Window), body)
 		f.atHand = 0
@@ -52,6 +63,18 @@ func (m *Model) ProfileTotals(service string, fn func(service string, window tim
 		}
 		return stacks.Totals(data)
 	}, fn)
+}
+
+// ProfiledServices returns the names of the services that have profiles. It reads none of those.
+func (m *Model) ProfiledServices() (names []string, _ error) {
+	for s, err := range m.services("") {
+		if err != nil {
+			return nil, err
+		} else if s.stackBlob.size > 0 {
+			names = append(names, s.Name)
+		}
+	}
+	return names, nil
 }
 
 func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series, error), fn func(string, time.Time, *stacks.Series)) error {

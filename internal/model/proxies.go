@@ -54,7 +54,8 @@ func (f *Fitter) pathOf(client *span.Skeleton) uint64 {
 // noteDirect learns from the trace at hand.
 func (f *Fitter) noteDirect(spans []span.Skeleton) {
 	for i, p := range f.linker.Parent {
-		if p >= 0 && spans[i].Kind == span.KindServer && f.layers.span(&spans[p]).MayName(f.layers.span(&spans[i])) {
+		if p >= 0 && spans[i].Kind == span.KindServer && !f.layers.gist(&spans[p]).direct && f.layers.span(&spans[p]).MayName(f.layers.span(&spans[i])) {
+			f.layers.gist(&spans[p]).direct = true
 			f.direct.set(f.pathOf(&spans[p]), pathSeen{direct: true})
 		}
 	}

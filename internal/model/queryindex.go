@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"maps"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -43,8 +45,9 @@ type queryIndex struct {
 
 // queryIndexChunk is what a query index has for one of the model's chunks.
 type queryIndexChunk struct {
-	dictionaryBlob blob
-	dictionary     lazy[*shared.Dictionary]
+	dictionaryBlob, preface blob
+	dictionary              lazy[*shared.Dictionary]
+	groups                  spare[[][]byte] // see storedGroup
 }
 
 // linkPage is one page of links.
@@ -107,6 +110,7 @@ func (h *Heading) Bytes() int64 { return h.blob.size }
 type Catalog struct {
 	Groups    []Heading
 	byService map[uint32][]byte // by its FirstRow: the steps from each of its groups to the next
+	firstRows []uint32          // those, in order
 }
 
 // GroupOf returns the group that has a piece, or -1.
@@ -150,7 +154,10 @@ func (m *Model) Catalog() (*Catalog, error) {
 		if err != nil {
 			return nil, err
 		}
-		in := &cursor{codec.NewReader(b), x.catalogBlob.offset + x.catalogBlob.size, x.size}
+		in := &cursor{codec.NewReader(b), x.groupsAt(), x.size}
+		if x.size == x.groupsAt() { // they have been cut off
+			in.end = math.MaxInt64
+		}
 		c, piece, window := &Catalog{Groups: make([]Heading, in.Count()), byService: map[uint32][]byte{}}, uint32(0), int64(0)
 		for g := range c.Groups {
 			window += in.Varint()
@@ -163,6 +170,7 @@ func (m *Model) Catalog() (*Catalog, error) {
 			op := uint32(in.Uvarint())
 			c.byService[op] = in.Bytes()
 		}
+		c.firstRows = slices.Sorted(maps.Keys(c.byService))
 		m.held.Add(int64(len(b) + 64*(len(c.Groups)+len(c.byService))))
 		return c, in.Err()
 	})
@@ -174,7 +182,7 @@ func (m *Model) Group(g int) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := m.queryIndex.value.load(c.Groups[g].blob)
+	b, err := m.storedGroup(c, g)
 	places := codec.NewReader(b)
 	if !m.old {
 		b = places.Bytes()
@@ -338,7 +346,7 @@ func (m *Model) readQueryIndex(f file, offset int64) (*queryIndex, error) {
 	if version > 1 {
 		x.chunks = make([]queryIndexChunk, len(m.chunks))
 		for i := range x.chunks {
-			x.chunks[i].dictionaryBlob = in.blob()
+			x.chunks[i].dictionaryBlob, x.chunks[i].preface = in.blob(), in.blob()
 		}
 	}
 	if !m.old {

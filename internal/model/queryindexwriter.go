@@ -19,20 +19,22 @@ type packedChunk struct {
 	timed       bool // see Model.HasTimelines
 	groups      []packedGroup
 	data, plain []byte
+	prefaced    bool   // see Model.mayBeLean
+	preface     []byte // the outline and the links of each group
 	dictionary  *shared.Dictionary
 	seats
 }
 
 type packedGroup struct {
 	*group.Outline
-	oldest, newest int64 // windows
-	end            int   // in data
+	oldest, newest  int64 // windows
+	end, prefaceEnd int   // in data, and in preface
 }
 
 var packedChunks reuse.Pool[packedChunk]
 
-func (c *packedChunk) reset(compress, timed bool) {
-	c.timed = timed
+func (c *packedChunk) reset(compress, timed, prefaced bool) {
+	c.timed, c.prefaced, c.preface = timed, prefaced, c.preface[:0]
 	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]
 	c.occupants, c.dictionary = c.occupants[:0], nil
 	c.sets.Reset()
@@ -51,7 +53,10 @@ func (c *packedChunk) add(g *unpacked, places *placer) {
 	} else {
 		c.data = append(c.data, c.plain...)
 	}
-	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data)})
+	if c.prefaced {
+		c.preface = g.Links.Append(g.AppendPlainOutline(c.preface))
+	}
+	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data), len(c.preface)})
 	if !g.Old {
 		places.count(&c.seats, g.Group.Group)
 		c.occupy(g.Group.Group, places)
@@ -74,8 +79,11 @@ type queryIndexWriter struct {
 	// A model with millions of fragments has an index of hundreds of MB, so its large parts go to a file as they are made.
 	file    *scratch.File
 	links   blobList
-	byChunk blobList // the dictionary of each
+	byChunk blobList // the dictionary and the preface of each
 	chunks  scratch.Content
+
+	// Of the chunk at hand.
+	dictionary, preface []byte
 }
 
 // blobList is some blobs that follow each other in a query index, and its references to them.
@@ -101,12 +109,13 @@ type groupList struct {
 	last  int
 }
 
+// add takes some of a chunk's groups.
 func (w *queryIndexWriter) add(c *packedChunk) {
 	out, paths, from := make([]byte, 0, len(c.data)+4*len(c.groups)+4*len(c.paths)), c.paths, 0
 	w.places.keep(&c.seats)
-	var dictionary []byte
+	prefaceFrom := 0
 	if c.dictionary != nil {
-		dictionary = c.dictionary.Append(nil)
+		w.dictionary = c.dictionary.Append(nil)
 	}
 	for _, g := range c.groups {
 		start := len(out)
@@ -114,16 +123,25 @@ func (w *queryIndexWriter) add(c *packedChunk) {
 			out = append(out, c.data[from:g.end]...)
 		} else {
 			out = codec.AppendBytes(out, c.data[from:g.end])
+			places := len(out)
 			for _, at := range paths[:len(g.Paths)] {
 				out = at.take(out, c.counts[at.from:at.to])
 			}
-			paths = paths[len(g.Paths):]
+			if paths = paths[len(g.Paths):]; c.prefaced {
+				w.preface, prefaceFrom = codec.AppendBytes(append(w.preface, c.preface[prefaceFrom:g.prefaceEnd]...), out[places:]), g.prefaceEnd
+			}
 		}
 		from = g.end
 		w.list(g, out[start:])
 	}
 	w.chunks = append(w.chunks, w.file.Put(out))
-	w.byChunk.add(w.file, dictionary)
+}
+
+// endChunk is called once all of a chunk's groups have been added.
+func (w *queryIndexWriter) endChunk() {
+	w.byChunk.add(w.file, w.dictionary)
+	w.byChunk.add(w.file, compressor.EncodeAll(w.preface, nil))
+	w.dictionary, w.preface = nil, w.preface[:0]
 }
 
 // list adds a group to the catalog.
@@ -168,10 +186,17 @@ func (w *queryIndexWriter) addLinks(links *stitch.Links) {
 
 // finish returns the query index. The last blobs come before the catalog.
 func (w *queryIndexWriter) finish(profiles []quickProfiles, last ...[]byte) scratch.Content {
-	var blobs, tail []byte
+	size := 0
+	for _, a := range w.arrangements {
+		for _, part := range a.parts {
+			size += len(part)
+		}
+	}
+	blobs, tail := make([]byte, 0, size), []byte(nil)
 	index := w.links.references
 	index = binary.AppendUvarint(index, uint64(len(profiles)))
 	for _, p := range profiles {
+		blobs = slices.Grow(blobs, len(p.series)+size)
 		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
 	}
 	index = binary.AppendUvarint(index, uint64(len(w.arrangements)))

@@ -73,6 +73,15 @@ type account struct {
 	samples        uint64 // of profiles, as their encoding has them
 	// Attribute values and CPU nanoseconds, and how many of each were trimmed.
 	totals, trimmed [2]uint64
+	// counted has the spans that were only counted, by window. The assembler sets it.
+	counted map[int64]uint64
+}
+
+func (a *account) count(window int64, spans uint64) {
+	if a.counted == nil {
+		a.counted = map[int64]uint64{}
+	}
+	a.counted[window] += spans
 }
 
 func (a *account) lose(what string) {

@@ -33,10 +33,17 @@ type Coarsened struct {
 	Service string   `json:"service"`
 	GaveUp  []string `json:"gave_up"`
 	Error   float64  `json:"error"` // the bound on its percentiles
+	// CountedOnly is how many of its spans are in no tree, if it GaveUpWholeTraces.
+	CountedOnly uint64 `json:"counted_only,omitempty"`
 }
 
 // OnlyShared reports whether the service gave up nothing but shared values. All of its counts, percentiles and shapes are then as exact as any.
 func (c Coarsened) OnlyShared() bool { return slices.Equal(c.GaveUp, []string{GaveUpShared}) }
+
+// SpansWithout returns how many spans lack something that the service gave up, or 0 if the model does not say.
+func (c Coarsened) SpansWithout(what string) uint64 {
+	return c.CountedOnly * uint64(bit(what == GaveUpWholeTraces))
+}
 
 // digest is a summary as the file holds it.
 type digest struct {
@@ -51,6 +58,7 @@ type flag struct {
 	gaveUp  []string
 	scale   int
 	windows map[int64]bool
+	counted map[int64]uint64 // by window; see Coarsened.CountedOnly
 }
 
 var colSummary = entropy.NewColumn("summary", 10)
@@ -79,7 +87,11 @@ func (d *digest) write(w *entropy.Writer) {
 		for _, what := range losses {
 			w.Bool(colSummary.In(8), slices.Contains(f.gaveUp, what))
 		}
-		writeWindows(w, slices.Sorted(maps.Keys(f.windows)), first(windows))
+		own := slices.Sorted(maps.Keys(f.windows))
+		writeWindows(w, own, first(windows))
+		for i := 0; i < len(own) && slices.Contains(f.gaveUp, GaveUpWholeTraces); i++ {
+			w.Uint(colSummary.In(9), f.counted[own[i]])
+		}
 	}
 }
 
@@ -146,14 +158,16 @@ func readDigest(r *entropy.Reader) *digest {
 	d.badClocks = readTexts(r)
 	losses := replaced(readTexts(r), shortLosses[:], treeLosses[:])
 	for n := r.Count(colSummary.In(6)); n > 0 && r.Err() == nil; n-- {
-		f := &flag{service: r.Text(colSummary.In(5)), scale: r.Below(colSummary.In(7), hist.FineScale+1), windows: map[int64]bool{}}
+		f := &flag{service: r.Text(colSummary.In(5)), scale: r.Below(colSummary.In(7), hist.FineScale+1), windows: map[int64]bool{}, counted: map[int64]uint64{}}
 		for _, what := range losses {
 			if r.Bool(colSummary.In(8)) {
 				f.gaveUp = append(f.gaveUp, what)
 			}
 		}
 		for _, window := range readWindows(r, first(windows)) {
-			f.windows[window] = true
+			if f.windows[window] = true; slices.Contains(f.gaveUp, GaveUpWholeTraces) {
+				f.counted[window] = r.Uint(colSummary.In(9))
+			}
 		}
 		d.flags = append(d.flags, f)
 	}
@@ -181,12 +195,17 @@ func (m *Model) readSummary(r *entropy.Reader) {
 	share := func(i int) float64 { return float64(d.trimmed[i]) / max(float64(d.totals[i]), 1) }
 	s.TrimmedAttributes, s.TrimmedStacks, s.BadClocks = share(ofAttrs), share(ofStacks), d.badClocks
 	for _, f := range d.flags {
+		others := slices.DeleteFunc(slices.Clone(f.gaveUp), func(what string) bool { return what == GaveUpWholeTraces })
 		for window := range f.windows {
-			if i, ok := slices.BinarySearch(windows, window); ok {
-				s.Windows[i].Coarsened = append(s.Windows[i].Coarsened, Coarsened{f.service, f.gaveUp, errorAt(f.scale)})
+			c := Coarsened{f.service, f.gaveUp, errorAt(f.scale), f.counted[window]}
+			if c.CountedOnly == 0 {
+				c.GaveUp = others
+			}
+			if i, ok := slices.BinarySearch(windows, window); ok && len(c.GaveUp) > 0 {
+				s.Windows[i].Coarsened = append(s.Windows[i].Coarsened, c)
 			}
 		}
-		m.flags[f.service] = f.gaveUp
+		m.flags[f.service] = others
 	}
 }
 

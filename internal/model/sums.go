@@ -88,6 +88,7 @@ func (m *Model) Tally(into *scratch.File) (*Tally, error) {
 		return nil, err
 	}
 	logs[len(m.chunks)] = g.noteFlat(cells)
+	g.doubtLoose(logs)
 	return t, background.All(func() error {
 		t.sums = indexNotes(logs, len(g.rows), func(n *note) (uint32, bool) { return n.own.Row, n.inSum })
 		return nil

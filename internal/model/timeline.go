@@ -162,7 +162,8 @@ func decodeTimeline(block []byte, window time.Duration, usage entropy.Usage) (t 
 	if len(block) == 0 {
 		return nil, nil
 	}
-	r := entropy.NewReader(block)
+	r := entropy.Borrow(block)
+	defer r.Release()
 	r.Measure(usage)
 	var last momentCount
 	for i, n := 0, r.Count(colMoments); i < n && r.Err() == nil; i++ {
@@ -240,11 +241,13 @@ func (t *timelines) flush(c *latestCount) {
 // countMoments adds the spans of the trace at hand to their services' timelines.
 func (f *Fitter) countMoments(spans []span.Skeleton) {
 	f.servings = reuse.Resize(f.servings, len(spans))
+	own := new(call.Span) // of which With and Nests read only the kind and the target
 	for _, i := range f.linker.Order {
-		node, own := &f.nodes[i], f.layers.span(&spans[i])
+		node, gist := &f.nodes[i], f.layers.gist(&spans[i])
+		own.Kind, own.Target = gist.kind, gist.target
 		var above call.Serving
-		if p := f.linker.Parent[i]; p >= 0 && f.servings[p] != 0 {
-			above = f.servings[p].Enter(f.layers.span(&spans[p]), own)
+		if p := f.linker.Parent[i]; p >= 0 && f.servings[p] != 0 && !gist.apart && !f.layers.crosses(&spans[p], &spans[i]) { // as in Serving.Enter
+			above = f.servings[p]
 		}
 		f.servings[i] = above.With(own)
 		f.timelines.add(node.Service, f.windows[i], spans[i].End, node.Status == span.StatusError, own.Kind.Serves() && !above.Nests(own))

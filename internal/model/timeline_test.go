@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,6 +118,25 @@ func TestTimelinesAreExactWhateverElseIsGivenUp(t *testing.T) {
 func TestARequestThatTwoLayersTraceCountsOnceInATimeline(t *testing.T) {
 	m, _ := fitCalls(t, model.Config{}, []int{3}, func(int) []span.Span { return call("front", "inner") })
 	if got, want := timelines(t, m)[serviceAt{"front", epoch.UnixNano()}], (model.Counts{Spans: 6, Errors: 3, Requests: 3}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+// X550. A client that only wraps another counts as an internal span, so it does not part two layers of one request.
+func TestATimelineHasTheRequestsThatAreNotNested(t *testing.T) {
+	at := epoch.UnixNano()
+	client := func(id, parent uint64, peer string) span.Span {
+		op := span.NewOp("front", "GET", span.KindClient)
+		row := span.NewRow(op, []*span.Pair{span.NewPair(span.DimMethod, span.TypeString, "GET"), span.NewPair(span.DimPeer, span.TypeString, peer)})
+		return span.Span{ID: id, Parent: parent, Start: at, End: at + 2e6, Op: op, Row: row, Resource: noResource}
+	}
+	spans := append(call("front", "inner"), client(3, 1, "orders"), client(4, 3, "gateway"))
+	spans[1].Parent = 3
+	if !model.Nested(slices.Clone(spans), func(int, *span.Row) bool { return false })[1] {
+		t.Fatal("the server under the wrapper is not nested")
+	}
+	m, _ := fitCalls(t, model.Config{}, []int{3}, func(int) []span.Span { return spans })
+	if got, want := timelines(t, m)[serviceAt{"front", at}], (model.Counts{Spans: 12, Errors: 3, Requests: 3}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

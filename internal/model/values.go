@@ -80,12 +80,20 @@ func (m *Merger) encodeValues(p *plan) (_ values.Encoded, counted []*values.Coun
 // It numbers rows as Rows does.
 func (s *Service) Values() (values.Reader, error) {
 	return s.values.get(&s.model.spares, func(bytes *atomic.Int64) (values.Reader, error) {
-		bytes.Add(valuesExpansion * s.attrBlob.size)
+		bytes.Add(tablePages + tableExpansion*s.attrBlob.size)
 		return s.decodeValues(bytes)
 	})
 }
 
-const valuesExpansion = 40 // from encoded bytes to memory
+// DecodeValues is Values for a reader that goes through every service once. The model does not keep the result.
+func (s *Service) DecodeValues() (values.Reader, error) { return s.decodeValues(new(atomic.Int64)) }
+
+// From encoded bytes to memory; see journal/bugs/W401-values-undercounted.md.
+const (
+	valuesExpansion = 40       // of words and layouts
+	tableExpansion  = 110      // of counts
+	tablePages      = 32 << 10 // which even the smallest table has
+)
 
 // words returns those of the service's service range.
 func (s *Service) words() (*values.Words, error) {
@@ -120,7 +128,7 @@ func (s *Service) decodeShipped() (values.Reader, error) {
 func (s *Service) decodeValues(bytes *atomic.Int64) (values.Reader, error) {
 	return s.decodeWith(func(block []byte) ([]byte, error) {
 		derived, err := s.arranged(arrangedCounts, bytes)
-		bytes.Add(valuesExpansion * int64(len(derived)))
+		bytes.Add(tableExpansion * int64(len(derived)))
 		return values.Restore(block, derived), err
 	})
 }

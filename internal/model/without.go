@@ -150,8 +150,7 @@ func (s *scrubber) scrubProfiles(service *Service) error {
 
 func (s *scrubber) file() ([]byte, error) {
 	index, _, _, err := s.index(fileFormat, 0)
-	l, in := layout{format: fileFormat}, codec.NewReader(index)
-	l.format.Version = s.version
+	l, in := layout{format: fileFormat.As(s.version)}, codec.NewReader(index)
 	window, summary := in.Uvarint(), readDigest(entropy.NewReader(in.Bytes()))
 	for i, at := range [...]blob{s.outlineBlob, s.linkBlob, s.flatBlob} {
 		if err == nil {

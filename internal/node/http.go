@@ -75,6 +75,9 @@ func refuseGRPC(w http.ResponseWriter, r *http.Request, ln net.Listener) {
 	w.Header().Set("Grpc-Message", why)
 }
 
+// HasItsData says why the node is not ready for another to go, or returns nil.
+func (e Env) HasItsData() error { return cmp.Or(e.Store.Filled(), e.custody.Ready()) }
+
 // Routes returns what every node serves about itself: /healthz and /readyz to
 // anyone, and /metrics and /debug/pprof/ to those whom MonitorGuard admits. ready
 // says why the node cannot serve, or returns nil.
@@ -84,7 +87,7 @@ func (e Env) Routes(ready func(context.Context) error) *http.ServeMux {
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		err := ready(r.Context())
 		if err == nil {
-			err = cmp.Or(e.Store.Filled(), e.custody.Ready())
+			err = e.HasItsData()
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

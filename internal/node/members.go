@@ -84,7 +84,10 @@ type Remote struct {
 // Dial returns the remote of the node that cfg configures.
 func Dial(cfg config.Node) (Remote, error) {
 	creds, err := credentials(cfg)
-	return Remote{peer.New(peer.TCP, creds), cfg.Peer, voters(cfg)}, err
+	if err != nil {
+		return Remote{}, err
+	}
+	return Remote{peer.New(peer.TCP, creds), cfg.Peer, voters(cfg)}, nil
 }
 
 // Voters returns the names of the group's voters.

@@ -5,12 +5,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 )
@@ -163,4 +166,13 @@ func TestADamagedCopyLetsNoOtherHolderGo(t *testing.T) {
 			t.Errorf("forgetting the only sound holder: %v", err)
 		}
 	})
+}
+
+func TestACommandSaysThatItCannotReadTheNodesCertificate(t *testing.T) {
+	var cfg config.Node
+	missing := filepath.Join(t.TempDir(), "missing")
+	cfg.TLS.CA, cfg.TLS.Cert, cfg.TLS.Key = missing, missing, missing
+	if _, err := Dial(cfg); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the error is %v", err)
+	}
 }

@@ -23,6 +23,7 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/memory"
+	"tracefold/internal/base/version"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
@@ -42,8 +43,12 @@ type Env struct {
 	Now     func() time.Time // the machine's clock, which may be wrong
 	Memory  *memory.Budget   // nil for no limit
 	Cores   float64          // that the process may use; 0 if that is not known
+	// Processor may be nil, and the node is then never found slow.
+	Processor Processor
 	// Asleep returns how long the machine has slept in all. If it is nil, the kernel is asked.
 	Asleep func() time.Duration
+	// Merged, if set, is called once an edge has merged a slot's chunks. A simulation spends the merge's time in it.
+	Merged func()
 	// Holdings lists the files that the node's role keeps beside the store. It may be nil.
 	Holdings Holdings
 
@@ -55,6 +60,12 @@ type Env struct {
 
 	// What the token files hold now. They outlive a rejoin, and are nil if no file is followed.
 	tokens, monitorTokens, viewerTokens, proxyTokens func() []string
+}
+
+// Processor measures what a node gets of its machine. See background.Processor.
+type Processor interface {
+	Used() time.Duration
+	Speed() background.Speed
 }
 
 // Holdings lists some of a group's files from etcd.
@@ -85,6 +96,7 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings
 	prometheus.MustRegister(expiry)
 	defer prometheus.Unregister(expiry)
 	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCPOn(cfg.Listen), Now: time.Now, Holdings: holdings, refuse: refuse}
+	env.Processor = background.Processor{}
 	env.followTokenFiles(ctx)
 	for err := env.size(); err != nil; err = env.size() {
 		if !vfs.MayMend(err) {
@@ -98,6 +110,7 @@ func Run(ctx context.Context, cfg config.Node, refuse Refuser, holdings Holdings
 		background.Enable(max(3-background.Cores(), 1)) // turns leave one free; more would only lengthen the queue behind a collection
 	} else {
 		background.Enable(background.Cores() + 4) // for decoding models, and for those that tally them or roll up
+		background.Favor()
 	}
 	tuneHeap(ctx, int64(env.Config.MemoryBytes))
 	go measureHeap(ctx, env.Memory)
@@ -194,7 +207,8 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	defer stop()
 	room := &waitingRoom{env: e}
 	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Listen: cfg.Listen, Peer: e.Peer,
-		Seed: voters(cfg), Peers: cfg.Peers, Note: cfg.VotersNote, RaftAddr: cfg.RaftAddr(), Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
+		Seed: voters(cfg), Peers: cfg.Peers, Note: cfg.VotersNote, RaftAddr: cfg.RaftAddr(), Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait,
+		Build: version.Build()}
 	if cfg.Role == pki.Edge { // the center keeps its nameless files by itself, and takes each region's window from its models
 		group.Keep = []string{"segments", "store"}
 		group.DropKeys = cfg.DropKeys

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,8 +27,23 @@ const (
 
 // owners is those whose files a node takes for its group's.
 type owners struct {
-	own   string
-	known sync.Map
+	stamp, own string
+	known      sync.Map
+}
+
+func ownerOf(stamp string) string { return strconv.FormatUint(xxh3.HashString(stamp)>>32, 36) }
+
+// Installation returns the id of this node's installation. It may be empty in a simulation.
+func (e Env) Installation() string {
+	installation, _ := parseStamp(cmp.Or(e.owners, new(owners)).stamp)
+	return cmp.Or(installation, e.Config.Installation)
+}
+
+// Owns reports whether some node of the group has had an id for its installation.
+func (e Env) Owns(installation string) bool {
+	o := cmp.Or(e.owners, new(owners))
+	_, group := parseStamp(o.stamp)
+	return o.has(ownerOf(stampPrefix + installation + "@" + group))
 }
 
 func (o *owners) has(owner string) bool {
@@ -37,7 +53,7 @@ func (o *owners) has(owner string) bool {
 
 // followOwners returns the owners that the node and its group know of, and keeps them up to date while it is a member.
 func (d dataFolders) followOwners(cluster *coord.Cluster) (*owners, error) {
-	ctx, o := cluster.Context(), &owners{own: strconv.FormatUint(xxh3.HashString(d.stamp)>>32, 36)}
+	ctx, o := cluster.Context(), &owners{stamp: d.stamp, own: ownerOf(d.stamp)}
 	note := ownerNotePrefix + o.own + "-"
 	files, err := d.disk.List(ownerNoteFolder)
 	if err != nil {

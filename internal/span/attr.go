@@ -103,9 +103,12 @@ func ShortDigest(digest uint64) uint64 { return max(digest>>16, 1) << 16 }
 // Resource is the set of attributes of the process that made a span, without
 // service.name.
 type Resource struct {
-	Hash  uint64
-	Attrs []*Pair // sorted by key
-	Short bool    // it was too large, so intake left out an attribute or a value
+	Hash uint64
+	// Process is what Hash would be if it were neither Short nor Slim. One process can have spans of either form in one trace.
+	Process uint64
+	Attrs   []*Pair // sorted by key
+	Short   bool    // it was too large, so intake left out an attribute or a value
+	Slim    bool    // its spans have only the attributes that counting them needs. It is then Short too
 
 	rowPairs []*Pair // those that bear on rows
 	rowHash  uint64  // of them
@@ -122,6 +125,7 @@ func NewResource(attrs []*Pair) *Resource {
 		}
 	}
 	r.Hash, r.Attrs = xxh3.Hash(b), slices.DeleteFunc(attrs, func(p *Pair) bool { return p.Hidden })
+	r.Process = r.Hash
 	return r
 }
 

@@ -36,6 +36,7 @@ func (f Form) Variable(n int) Value {
 // Catalog numbers rows, pairs, resources and forms in the order that it meets them, so that tables about
 // them can be plain arrays. A look-up here is slow: do it for each entry of a dictionary, not for each span.
 type Catalog struct {
+	slim bool
 	// Epoch changes when the numbers start anew. No two catalogs have the same.
 	Epoch uint64
 
@@ -163,12 +164,16 @@ func (c *Catalog) NumberResource(r *Resource) Value {
 	}
 	if v == 0 {
 		v, c.resources = c.add(hash, catalogValue{form: isResource, place: uint32(len(c.resources))}, false), append(c.resources, r)
+		c.slim = c.slim || r.Slim
 		for _, p := range r.Attrs {
 			c.bytes += p.bytes()
 		}
 	}
 	return v
 }
+
+// HasSlim reports whether any of its resources is Slim.
+func (c *Catalog) HasSlim() bool { return c.slim }
 
 func (c *Catalog) add(hash uint64, entry catalogValue, opaque bool) Value {
 	v := Value(len(c.values)) << 1

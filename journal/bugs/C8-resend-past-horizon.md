@@ -20,7 +20,7 @@ For other resends, each shard is given all forgotten times, good and bad, and ma
 A sender whose clock stands still, or is behind by a time in which the region was running, now marks its windows once fingerprints of those times have gone. Its spans cannot be told from resends.
 
 **What is left.** A resend in another batch after its fingerprints have gone counts twice, and so does any resend after two days. So does one that only the center remembers while the link is cut, or that came in the last windows before the region lost every disk. Those are limits, and are marked.
-The center's copies have no label, so they go with its etcd's data. When an independent test, run by a model, rebuilt the region at the same time, all 165 resends counted twice, in marked windows. Labelling the copies has not been tried.
+The center's copies had no label, so they went with its etcd's data. When an independent test, run by a model, rebuilt the region at the same time, all 165 resends counted twice, in marked windows. That was [C20](C20-digests-go-with-the-centers-etcd.md).
 
 At first, digests still gave way on short disks once they took over 5% of the budget, which is 429 MB of 8 GiB. By arithmetic, at 500,000 spans/s, 9 bytes a request and three copies:
 

@@ -1,6 +1,6 @@
 # D14+: an overloaded region falls well below its capacity
 
-**Status:** partly fixed: the rate no longer goes on falling, but it settles at about three quarters of the capacity. It is what the fix of [D14](D14-behind-stays-behind.md) left. It was also reported as S1+, V21, M21 and D105.
+**Status:** partly fixed: the rate no longer falls below the capacity, but not every minute takes half as much again, as it should. It is what the fix of [D14](D14-behind-stays-behind.md) left. It was also reported as S1+, V21 and M21.
 
 **Found by** a model's reading of the code and the documents, and a stress test that a model ran.
 
@@ -43,14 +43,17 @@ One edge of one core and 2 GiB carried 77,000 spans/s, and was offered 462,000 f
 | Longest commit | 80 s | 57 s |
 | Oldest data | 230 s | 150 s |
 
-**What is left.** `limits/flood_on_one_core --flat` took 204, 155, 106 and 101 thousand a second, of a capacity of 136. Push-back ended about two minutes after the flood. Two windows' data was 198 and 204 s old, at a load average of up to 170.
+**What that left.** `limits/flood_on_one_core --flat` took 204, 155, 106 and 101 thousand a second, of a capacity of 136. Push-back ended about two minutes after the flood. Two windows' data was 198 and 204 s old, at a load average of up to 170.
 The flood's first two minutes still let in a minute of work too much. Refusals take some of the core, and during the flood some traces are still cut, as the shard lacks the memory to gather them.
 To admit a sender in bursts of about 20 s was not tried. It would starve SDKs that give up after 10 s.
+
+**Since then** a flooded region [only counts](../counted-tier.md) some or all of its traces, and the controller above is gone. One edge took 1 to 2 times its clean capacity in each minute, and under 1.5 times in 1 of 12 on a machine that was fairly steady.
+That has the figures. The case below was not run again.
 
 **Wrong at first.** We took the pace for the main cause. With only the pace, the holds and the merge mended, the one edge did worse than before: 191, 96, 63, 45 and 22.
 The look-ups cost nearly the same however few spans came, so a pace that saw their cost only lowered the limit further.
 
 **Cost.** The filters take up to 64 MiB for each shard, only while late spans need them ([Y80](Y80-late-span-caches-ignore-memory.md)). While its quota refuses spans, a node reads their bodies, and remembers up to 65,536 hashes. In a flood, an SDK that gives up after 10 s has two tries, where it had three or four.
 
-**Tests.** In `internal/edge`: `TestRefusedRequestsAreTakenAboutInOrder`, `TestWaitingLongerWinsASenderNoLargerShare`, `TestLateSpansDoNotReadAFileAgainAndAgain`, `TestOnlyAFloodOfRefusalsIsHeldForLonger`, `TestAFloodThatIsQuickToReadIsTakenAtTheCapacity`, `TestALoadThatACoreCanCarryIsNotRefused`,
+**Tests.** In `internal/edge`: `TestRefusedRequestsAreTakenAboutInOrder`, `TestWaitingLongerWinsASenderNoLargerShare`, `TestLateSpansDoNotReadAFileAgainAndAgain`, `TestOnlyAFloodOfRefusalsIsHeldForLonger`, `TestEveryMinuteOfAFloodTakesHalfAsMuchAgainAsTheCapacity`, `TestLateTracesReadNoFileThatTheIndexMadeWhileItsFiltersFit`,
 `TestAnOwnerOverItsBudgetMergesSmallSlotsOnce` and `TestAFullWindowStopsIntakeOnlyUntilItsSeal`. Expected to fail: `limits/flood_on_one_core --flat` in `test/cases`, on real processes.

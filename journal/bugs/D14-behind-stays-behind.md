@@ -17,4 +17,4 @@ The same flood now leaves the shard 90 s behind, or under 60 s if it was at work
 
 **Not checked.** The collapse on separate machines was not run again. Refused batches are thought to break traces, which makes each span dearer. The limit now goes on falling with the backlog, but no test shows that this ends it.
 
-**Tests.** `TestAFloodLeavesDataUnderThreeMinutesOld` and `TestALongBacklogIsShortAgainWithinThreeMinutes` in `internal/edge/shard`.
+**Tests.** `TestEveryMinuteOfAFloodTakesHalfAsMuchAgainAsTheCapacity` and `TestALongBacklogIsShortAgainWithinThreeMinutes` in `internal/edge/pace`.

@@ -2,7 +2,7 @@
 
 It was also reported as V16 and S8.
 
-**Status:** partly fixed: commits go on, but data can still pass three minutes.
+**Status:** partly fixed: commits go on, unless no edge lives through a replay.
 
 **Found by** the project's own tests of [restarts](../chunks-and-owners.md#rolling-restarts) and [faults](../fault-check.md).
 
@@ -21,9 +21,12 @@ A death while the leader checks a finished model no longer undoes that either: n
 A leader whose disk is short decodes each model before the commit, which took up to 18 s at full load. Two finished models were lost to deaths in that time. Once a commit is 20 s late it now
 leaves that to the center, if the center keeps up. The cost is that its segments stay until the center has confirmed the model. [D51](D51-refusing-starves-the-commit.md) kept a region behind too, and [D47](D47-segments-count-twice.md) still does.
 
-**What is left.** Some node must live through one replay, and the leader through one merge. A node that is short of disk or memory makes no checkpoint.
-The first death after a seal still costs a replay. A region with little to spare reads that backlog, and what its senders have queued, only slowly.
-So data passes three minutes while faults go on at full load, and stays so for over 180 s. [The plan of 32 faults](../drills.md) has not passed.
+A checkpoint that stood in still ended the attempt, so a merge that was longer than the time between two deaths never finished. [It now goes on](../commits-through-restarts.md).
+With that and the new control of overload, a region whose shards can read 1.2 times its load is fresh, and refuses nothing, 180 s after the last kill. That test passed 32 runs of 32. It still failed on push-back with the attempts alone.
+
+**What is left.** Some node must live through one replay, and a leader from the plan to the commit. A node that is short of disk or memory makes no checkpoint.
+The first death after a seal still costs a replay, and at full load the second does too, unless the edge was [told to stop](D682-a-stop-during-a-merge-costs-a-replay.md).
+A region of 83 small edges at 1.5 million spans/s [committed every window](../where-the-time-goes.md#the-ninth-run-at-4eb344d4) while 20 of them restarted in turn, but up to 226 s after its start, and it pushed back. [The plan of 32 faults](../drills.md) has not been run on this code.
 
 **What we tried.** Once a commit was 20 s late, all orphaned partitions went to the node that had the most, so that fewer deaths would matter. The test of six edges then passed, with a commit every 54 to 135 s.
 But its shards read a cut in the same time whatever their share. With time by share, as on real cores, nothing was committed, and the rule would lengthen the replay after two ordinary faults. We did not keep it.
@@ -31,11 +34,11 @@ But its shards read a cut in the same time whatever their share. With time by sh
 We had blamed the evening out of tenures at each commit. But that keeps every tenure unless the number of live nodes has changed.
 By arithmetic a new tenure reads 80 s of data up to the next seal, and a node that keeps half a share more reads the like of 90. So we left it.
 
-The fixes of [D14+](D14+-overload-lowers-throughput.md) do not make the test below pass, and the plan of faults was not run again with them. In that test every shard is 128 s behind half a minute after the last kill, and gains 12 s a minute.
-Data is fresh after 180 s only because senders are refused meanwhile. So no limit can meet both bounds: a replay would have to outlast its node.
+The first fixes of [D14+](D14+-overload-lowers-throughput.md) did not make the test of a region with little to spare pass. Every shard was 128 s behind half a minute after the last kill, and gained 12 s a minute.
+Data was fresh after 180 s only because senders were refused meanwhile.
 
 Since retries are taken in order (D14+), the queues that senders build up meanwhile break fewer traces. Three edges of 1 GiB shared one core at 60,000 spans/s, and were killed in turn eight times, 15 s apart.
 Push-back ended within a minute of the last kill. Three windows were applied 205, 196 and 184 s after their start, and the next two after 141 and 112 s. The build before that change was still 300 s behind after six minutes.
 That is one run each, on a machine so busy that the older build got only about half of its core, and the newer up to 85%. So it does not show how much the change gains. The newer counted its 32 million spans once. The older was stopped while windows were pending, so its counts were still short.
 
-**Tests.** `TestARegionWithLittleToSpareRecoversFromKillsInTurn` in `test/sim` shows what is left, and is expected to fail. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestALateCommitLeavesTheDecodingToTheCenterThoughDisksAreShort`, `TestACheckpointThatCannotBeReadIsReplayed`, `TestCheckpointsAreMadeThoughEtcdFailsAtFirst` and `TestEdgesThatKeepCrashingDoNotStopCommits`.
+**Tests.** `TestCommitsGoOnThoughNoEdgeLivesThroughAReplay` in `test/sim` shows what is left, and is expected to fail. `TestARegionWithLittleToSpareRecoversFromKillsInTurn`, `TestAMergeOutlastsEdgesThatRestartDuringIt` and `TestRandomFaultsDuringAMerge` are there too, and `test/cases/region/restart_every_three_seconds.py` has real processes. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestALateCommitLeavesTheDecodingToTheCenterThoughDisksAreShort`, `TestACheckpointThatCannotBeReadIsReplayed`, `TestCheckpointsAreMadeThoughEtcdFailsAtFirst` and `TestEdgesThatKeepCrashingDoNotStopCommits`.

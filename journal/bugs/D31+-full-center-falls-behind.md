@@ -15,3 +15,5 @@ One could last longer, by not repairing old files or by keeping less at all time
 
 **The argument, checked by another model.** It holds only for the present limit of 2 L, and for disks with less than 4/3 L of real room. By the same sums, six nodes that kept under 1.875 L would fit on three.
 So this is a trade of history for availability, and no proof that a fix is impossible.
+
+**With a [bucket](../bucket.md)** the bug is gone, as old files leave the disks without expiring. `TestACenterWithABucketConfirmsWhileItsLargeNodesAreDead` has the same disks and deaths, and keeps every model.

@@ -24,3 +24,5 @@
 | Store with each record the models that a step of the joins matched it with | Regeneration joins more than the sums do: fragments that another piece of their trace fosters, and models that are near only by their busiest windows. The steps would have to match those too, and salvage would have to restore the lists |
 
 **Tests.** `TestFiltersOfKeysKeepToTheRoomAndChangeNoTrace` in `internal/model/regen`. `TestAnExportReadsNoModelsThatItsTracesAreNotIn` in `internal/center/query` is expected to fail. An export of one trace that lies in two models reads all 24 within reach.
+
+**On separate machines.** With twelve full regions on seven 4-core nodes, eleven exports of one service and window each had [not ended](../where-the-time-goes.md#the-ninth-run-at-4eb344d4) after up to ten minutes. We did not profile them.

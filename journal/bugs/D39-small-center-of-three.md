@@ -36,3 +36,5 @@ So an upgrade, one smaller replacement, or another program on one disk for an ho
 
 **The argument, checked by another model.** It holds under its two rules, also for several small disks if S is their sum. It shows that the center must stop at some time, but not that it stops as late as it could: old files and repair take some of S.
 That H may exceed S is a choice of how much history to keep.
+
+**With a [bucket](../bucket.md)** the bug is gone, as old files leave the disks without expiring. `TestACenterWithABucketConfirmsWhileItsLargeNodesAreDead` has the same disks and deaths, and keeps every model.

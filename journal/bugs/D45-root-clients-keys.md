@@ -14,7 +14,7 @@ The center also keeps each such key in the model's guide and with its sums.
 
 **Cost.** The bound that `status` shows moves with the spool's keys. Spool entries have one more field.
 
-**What is left.** A `spool_bytes` that is set bounds the models with their keys. Each such client takes about 16 bytes of the model's budget, and about 140 at the center, of which 54 last as long as the sums. A center at its byte limit then keeps less history, and shows the rest as expired.
+**What is left.** A `spool_bytes` that is set bounds the models with their keys. Each such client takes about 16 bytes of the model's budget, and about 140 at the center, of which 54 last as long as the window's record. Since [blocks](../history.md), that is about two days by default, where it was 14. A center at its byte limit then keeps less history, and shows the rest as expired.
 
 **Tried.** We made each field of a list of ends only as wide as its list needs. That helps the bytes that last longest, but not enough: the failing test leaves about 20 bytes for each client.
 These are the bytes for each of 20,000 root clients in one model:

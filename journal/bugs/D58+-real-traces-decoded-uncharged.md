@@ -16,4 +16,7 @@ A search counts the trace that it is reading, so other queries see that memory.
 **What is left.** The encoded pieces, about 150 bytes for each span and the one piece that is being decoded can still pass the limit, and the excess is not counted.
 To bound them without refusing what is answered today, the answer would have to be written as it is read, but its headers give its length and what it lacks.
 
+**Tried, and not kept.** We counted all of a look-up's memory, so that it would be refused past what all queries may take. The trace of `TestATraceThatIsLargerThanAllQueriesMemoryIsNotDecodedWhole` then counted for 635 kB, where all queries have 250, so it was one to refuse.
+That is the region's answer and its copy, the decoded spans, the packed ones and the table of duplicates. So this bound takes away the only route to such a trace, which is answered today.
+
 **Tests.** In `internal/span/exact`: `TestATraceThatIsLargerThanAllQueriesMemoryIsNotDecodedWhole`. Expected to fail: `TestATraceWhoseProtobufIsLargerThanAllQueriesMemoryIsNotHeldWhole`.

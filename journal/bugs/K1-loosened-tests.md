@@ -40,7 +40,7 @@ After release 732badbd, a model that wrote none of the changes judged the six th
 | T4 | Data age in `check` | Back to three minutes in `test`. **Still lifted** in the [fault runs](../../docs/reference/faults.md#figures) at full load, which miss it ([D15](D15-kills-in-turn.md)). It waits for the redesign of the region |
 | T5 | `TestWorkloadsKeepWhatMustBeExact` | All gates are back, for the fleet since [H6](H6-timing-gates.md#the-fleet). It still has one seed |
 | T6 | `TestOverloadIsTakenAtTheSpeedOfTheShard` | Back to the first bounds: a lag of 20 after 620 s, and the limit ends within 20 s. The later floor of 75% in any second is kept, and a second run lasts over 5,000 s. For that the pace keeps 12 s of work, not 25, and a limit lasts while senders press on it. The test's region tells the pace of its refusals again |
-| T7 | `TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan` | Back to a lag of 25, by the same change |
+| T7 | `TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan` | Back to a lag of 25, by the same change. This, T6 and T16 [went with the controller](../counted-tier.md#the-tests-of-the-controller). Their bounds on the lag are back. That entry lists three things which the new pace gives up on purpose: a limit that ends within 20 s, and two floors on a single second's intake, which a lag of over 35 s may now break to keep data fresh. The model of those tests also gained a rate limiter's savings, which makes its checks of refusals **looser**; the entry gives the cost |
 | T8 | `TestAWaveOfRequestsPaysBeforeItIsStored` | Back to 100. A new quota still begins with half a second, and repays that from what runs over |
 | T9 | `TestAnIdleNodeDoesNotReplayAlone` | As strict, now at 26, down from 32. Two nodes replay 51 partitions by design, so 25 cannot be |
 | T10 | `TestAnOffenderHarmsOnlyItself` | Back to 20 MiB |

@@ -1,11 +1,13 @@
-# K42: the simulation says that the center removed the last copy of an empty model
+# K42: the simulation said that the center removed the last copy of an empty model
 
-**Status:** open.
+**Status:** fixed. The check was wrong, and the system was not.
 
-**Found by** seed 5016 of `TestRandomFaultsWhileAModelIsMadeAgain`, which was one of 100 fresh seeds. It fails 29 of 30 runs, and 15 of 16 on 1672ed94.
+**Found by** seed 5016 of `TestRandomFaultsWhileAModelIsMadeAgain`, which was one of 100 fresh seeds. It failed 29 of 30 runs, and 15 of 16 on 1672ed94.
 
-**How it shows.** The region is down for a whole window. That window's empty model is delivered behind one that cannot be read, so the center refuses the delivery. The custodian then reports that the center removed the last copy of the empty model. No other check fails, so the counts are exact.
+**How it showed.** The region is down for a whole window. That window's empty model is delivered behind one that cannot be read, so the center refuses the delivery. The custodian then reported that the center removed the last copy of the empty model. No other check failed, so the counts were exact.
 
-**Likely cause,** from the log alone. The center discards what it had staged for the refused delivery. The region still has the model, but so small a one is in its spool's entry and not in a file, where the custodian looks. If so, the check is wrong. That has not been traced, and no fix was tried.
+**Cause.** The center discards what it has staged for a delivery that it refuses. The region still had the model, and delivered it a second later. But an empty model, here of 97 bytes, is kept in its spool's entry in etcd, and the custodian looked only at files.
 
-**Tests.** `TestTheCenterRemovesNoLastCopyAfterADeliveryThatItRefused` in `test/sim` is expected to fail.
+**Fix.** The custodian takes such an entry for a copy. It does so only for a model that the center has never named, while the entry is still in the etcd that the edges use, and if the entry has the same bytes.
+
+**Tests.** `TestTheCenterRemovesNoLastCopyAfterADeliveryThatItRefused` in `test/sim` has the same seed and steps, and must now pass.

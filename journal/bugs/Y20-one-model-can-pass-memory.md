@@ -19,3 +19,6 @@ It still peaked at 833 MB, of which the outlines were 398 MB and the notes 271 M
 
 **Measured again with version 7 of the model.** The query index of 100,000 rows in 15 windows peaked at 607 MiB of live heap, against an estimate of 781; 1672ed94 took 555. That was one run each, without the sums.
 The classes of values took about 310 MiB, the outlines 150, and the index itself, which this run kept in memory, 100. So the parts that must be read piece by piece are the same as before.
+
+**Weighed later, by arithmetic alone, and not built.** Edges could pace spans from 3 windows late, in place of 15. With 300,000 rows a model would still have about 1.65 million pairs, which is estimated at 845 MB, and every sender's queue would meet the pacing after a short outage.
+Nor are late windows the only way past a small center's memory: the estimate for one ordinary minute of 30 million spans and 56 MB is 1.7 GB. So only a tally that works in parts can keep every model within `memory_bytes`.

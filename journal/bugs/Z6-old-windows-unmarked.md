@@ -12,11 +12,11 @@
 Other keys, and keys whose values are all kept, gain no warning. The cost is a needless doubt where it was the model that trimmed the values.
 
 `windows` now gives each window's `model_version`, as information and not as a mark. It is absent for the windows that a center up to 1672ed94 applied, which tells them from newer ones.
-To name their releases too, the route would have to read the head of each one's model, and those expire after two days.
+It outlasts folding. To name their releases too, the route would have to read the head of each one's model, and those expire after two days.
 
 **Why the rest is open.** The versions of a model and of its sums tell the release, but not whether its mistake happened. A mark by version alone would be on every graph and every regenerated trace for as long as the old windows are kept,
-which is two weeks of sums and two days of models by default. Nearly all of those marks would be false, and a program that waits for an answer without `incomplete` would get none.
-A narrow mark needs evidence for each mistake, as [G37](G37-old-models-lost-keys.md) found for one, and that must outlast roll-ups and merges. H20 leaves none. For the others it has not been built:
+which is 400 days of sums and two days of models by default. Nearly all of those marks would be false, and a program that waits for an answer without `incomplete` would get none.
+A narrow mark needs evidence for each mistake, as [G37](G37-old-models-lost-keys.md) found for one, and that must outlast folding. H20 leaves none. For the others it has not been built:
 
 | Mistake | Releases | Evidence that could be used |
 |---|---|---|

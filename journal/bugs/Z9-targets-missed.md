@@ -1,4 +1,4 @@
-# Z9: CPU, model size, data age and queries miss their targets
+# Z9: CPU, data age and queries miss their targets
 
 **Status:** open.
 
@@ -6,5 +6,5 @@
 
 **How it shows.** `docs/reference/performance.md` has the figures.
 
-**Tests.** `TestAMinuteOfTheReferenceWorkloadMeetsItsTargetSize` in `test/cases` is expected to fail, with 51 MB for a target of 30. It takes minutes, so only `-cases all` runs it.
+**Tests.** None is expected to fail. The model's size now meets its target, which `TestAMinuteOfTheReferenceWorkloadMeetsItsTargetSize` in `test/cases` guards. It takes minutes, so only `-cases all` runs it.
 The other three depend on the machine, and only the benchmarks measure them.

@@ -115,8 +115,11 @@ func (a *Audit) Finish(ctx context.Context) *Record {
 	a.stopPolling()
 	a.polling.Wait()
 	for _, center := range a.cfg.Centers {
-		a.finalPoll(ctx, center, last.Add(a.cfg.Window))
+		for _, region := range a.regions {
+			a.polling.Go(func() { a.finalPoll(ctx, center, region, last.Add(a.cfg.Window)) })
+		}
 	}
+	a.polling.Wait()
 	slices.SortFunc(a.record.Polls, func(x, y Poll) int { return x.Asked.Compare(y.Asked) })
 	return &a.record
 }

@@ -2,8 +2,11 @@ package audit
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Rule is one promise, in the form in which it is checked.
@@ -67,18 +70,20 @@ func Judge(r *Record) []Violation {
 		!slices.ContainsFunc(r.Items, func(item *Item) bool { return !item.Acked.IsZero() }) {
 		j.fail(CarriesOn, "the record has no acknowledgement, or no final answer")
 	}
-	for i, p := range r.Polls {
-		j.checkList(p)
-		next := r.pollAfter(i)
-		for _, a := range p.Answers {
-			j.checkAnswer(p, a)
-			j.checkMarks(p, next, a)
-		}
-		if p.Final {
-			j.checkFinalList(p)
-			j.checkMarksHaveCause(p)
-		}
+	// A long run has a minute of work here, so the polls are judged side by side.
+	found := make([][]Violation, len(r.Polls))
+	var judges errgroup.Group
+	judges.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range r.Polls {
+		judges.Go(func() error {
+			own := &judge{Record: r, cells: j.cells, declared: j.declared}
+			own.checkPoll(i)
+			found[i] = own.violations
+			return nil
+		})
 	}
+	_ = judges.Wait() // none returns an error
+	j.violations = append(j.violations, slices.Concat(found...)...)
 	j.checkRefusals()
 	j.checkRecovery()
 	j.checkHistory()
@@ -86,6 +91,19 @@ func Judge(r *Record) []Violation {
 	j.checkSameness()
 	j.checkRecalls()
 	return j.violations
+}
+
+func (j *judge) checkPoll(i int) {
+	p, next := j.Polls[i], j.pollAfter(i)
+	j.checkList(p)
+	for _, a := range p.Answers {
+		j.checkAnswer(p, a)
+		j.checkMarks(p, next, a)
+	}
+	if p.Final {
+		j.checkFinalList(p)
+		j.checkMarksHaveCause(p)
+	}
 }
 
 func (r *Record) index() map[cell][]*Item {

@@ -82,20 +82,20 @@ func (a *Audit) decided(ctx context.Context, center string, last time.Time) bool
 	return len(done) == len(a.regions)
 }
 
-// finalPoll asks for every view of every window, and of all together.
-func (a *Audit) finalPoll(ctx context.Context, center string, end time.Time) {
-	var questions []Question
-	for _, region := range a.regions {
-		for start := a.cfg.windowOf(a.began); start.Before(end); start = start.Add(a.cfg.Window) {
-			questions = append(questions, about(region, start, start.Add(a.cfg.Window), operationsView, rowsView, profileView, totalsView)...)
-			for _, view := range []string{exportView, edgesView, searchView} {
-				questions = append(questions, pick(about(region, start, start.Add(a.cfg.Window), view)))
-			}
+// finalPoll asks for every view of every window of a region, and of all together. It begins with the counts of the newest
+// windows. The watch may have stopped before it saw those, and their age would otherwise include all the slower questions.
+func (a *Audit) finalPoll(ctx context.Context, center, region string, end time.Time) {
+	var counts, questions []Question
+	first := a.cfg.windowOf(a.began)
+	for start := first; start.Before(end); start = start.Add(a.cfg.Window) {
+		counts = append(about(region, start, start.Add(a.cfg.Window), operationsView), counts...)
+		questions = append(questions, about(region, start, start.Add(a.cfg.Window), rowsView, profileView, totalsView)...)
+		for _, view := range []string{exportView, edgesView, searchView} {
+			questions = append(questions, pick(about(region, start, start.Add(a.cfg.Window), view)))
 		}
-		first := a.cfg.windowOf(a.began)
-		questions = append(questions, about(region, first, end, operationsView, profileView, totalsView, edgesView, promView)...)
-		questions = append(questions, Question{operationsView, region, skewed, first, end})
 	}
+	questions = slices.Concat(counts, questions, about(region, first, end, operationsView, profileView, totalsView, edgesView, promView),
+		[]Question{{operationsView, region, skewed, first, end}})
 	// Even when the time is up, what the center says is worth a look.
 	late := context.WithoutCancel(ctx)
 	poll, err := a.list(late, center)

@@ -72,6 +72,8 @@ type regenerated struct {
 	id, parent pcommon.SpanID
 	pool       string
 	coarsened  bool // it says so, and may then withhold its pool
+	// countedOnly says that an overloaded region kept only its row. It then has no pool, and the answer must say why.
+	countedOnly bool
 }
 
 // inventions returns how spans break the laws, and how many only withhold their pool and say so.

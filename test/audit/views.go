@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/pprof/profile"
@@ -61,7 +62,7 @@ func (q Question) read(window time.Duration, header http.Header, body []byte) ([
 	return []Answer{a}, err
 }
 
-var warning = regexp.MustCompile(`^\S+ from (\S+Z) to (\S+Z)\W*(?:is (pending|lost|expired))?`)
+var warning = regexp.MustCompile(`^(\S+) from (\S+Z) to (\S+Z)\W*(?:is (pending|lost|expired))?`)
 
 // namesGap reports whether an answer says that a window is pending, lost or expired. Only then may an empty search be a 404.
 func namesGap(header http.Header) bool {
@@ -70,14 +71,18 @@ func namesGap(header http.Header) bool {
 	return len(a.Gaps) > 0
 }
 
-// readWarnings takes a warning that names no windows to be about all of them.
+// readWarnings takes a warning that names no windows to be about all of them. An answer about one region's traces also
+// warns of other regions' windows, which may hold more of those traces. That says nothing of its own.
 func (a *Answer) readWarnings(texts []string) {
 	for _, text := range texts {
 		run := Run{Start: a.From, End: a.To, Reason: text}
 		if m := warning.FindStringSubmatch(text); m != nil {
-			run.Start, _ = time.Parse(time.RFC3339, m[1]) // a zero time covers too little, which the judge finds
-			run.End, _ = time.Parse(time.RFC3339, m[2])
-			run.State = m[3]
+			if a.Region != "" && m[1] != a.Region {
+				continue
+			}
+			run.Start, _ = time.Parse(time.RFC3339, m[2]) // a zero time covers too little, which the judge finds
+			run.End, _ = time.Parse(time.RFC3339, m[3])
+			run.State = m[4]
 		}
 		if run.State != "" {
 			a.Gaps = append(a.Gaps, run)
@@ -175,6 +180,9 @@ func (a Answer) readExport(body []byte) ([]Answer, error) {
 	rows := a
 	a.Rows = measureEach(byName)
 	rows.View, rows.Rows = exportRowsView, measureEach(byRow)
+	if slices.ContainsFunc(a.Incomplete, func(r Run) bool { return strings.Contains(r.Reason, "only counted some traces") }) {
+		spans = slices.DeleteFunc(spans, func(sp regenerated) bool { return sp.countedOnly && sp.pool == "" })
+	}
 	rows.Invented, rows.Withheld = inventions(spans)
 	return []Answer{a, rows}, err
 }
@@ -199,7 +207,11 @@ func (q Question) exported(body []byte) (spans []regenerated, _ error) {
 					item := Item{Service: text(attrs, "service.name"), Operation: sp.Name(), Count: 1, Duration: end.Sub(start),
 						Failed: sp.Status().Code() == ptrace.StatusCodeError, Dimensions: dimensions{text(attrs, environmentKey), text(sp.Attributes(), statusKey)}}
 					pool, coarsened := text(sp.Attributes(), poolKey), text(sp.Attributes(), "tracefold.coarsened") == "true"
-					spans = append(spans, regenerated{item, sp.TraceID(), sp.SpanID(), sp.ParentSpanID(), pool, coarsened})
+					countedOnly := text(sp.Attributes(), "tracefold.counted_only") == "true"
+					if coarsened && item.Dimensions.Environment == "" { // a row alone does not say whether a value was the resource's
+						item.Dimensions.Environment = text(sp.Attributes(), environmentKey)
+					}
+					spans = append(spans, regenerated{item, sp.TraceID(), sp.SpanID(), sp.ParentSpanID(), pool, coarsened, countedOnly})
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"net/http"
 	"reflect"
 	"strings"
@@ -15,6 +16,8 @@ func TestWarningsMarkOnlyTheirWindows(t *testing.T) {
 	answers, err := q.read(time.Minute, http.Header{"Tracefold-Warning": {
 		"r1 from 2027-01-15T08:02:00Z to 2027-01-15T08:03:00Z is pending",
 		"r1 from 2027-01-15T08:01:00Z to 2027-01-15T08:02:00Z is incomplete: the region was down for 6 s",
+		"r2 from 2027-01-15T08:00:00Z to 2027-01-15T08:01:00Z is pending",
+		"r2 from 2027-01-15T08:00:00Z to 2027-01-15T08:01:00Z is incomplete: the region was down for 6 s",
 	}}, []byte(`{"data": []}`))
 	if a := answers[0]; err != nil || a.marks(second(0)) || !covers(a.Incomplete, second(60)) || covers(a.Gaps, second(60)) || !covers(a.Gaps, second(120)) {
 		t.Errorf("%v, %v, %v", a.Gaps, a.Incomplete, err)
@@ -91,6 +94,25 @@ func TestInventionsAreFound(t *testing.T) {
 		broken, withheld := inventions(spans)
 		if got := strings.Join(broken, "; "); !strings.Contains(got, want) || want == "" && (got != "" || withheld != 1) {
 			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestOnlyAnAnswerThatSaysSoMayHaveSpansThatWereOnlyCounted(t *testing.T) {
+	export := []byte(`{"resourceSpans": [{"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "shop"}},
+		{"key": "cloud.region", "value": {"stringValue": "r1"}}, {"key": "tracefold.synthetic", "value": {"boolValue": true}}]},
+		"scopeSpans": [{"spans": [{"name": "pay", "spanId": "0000000000000001", "endTimeUnixNano": "1800000001000000000", "attributes": [
+		{"key": "deployment.environment.name", "value": {"stringValue": "staging"}}, {"key": "http.response.status_code", "value": {"stringValue": "200"}},
+		{"key": "tracefold.coarsened", "value": {"boolValue": true}}, {"key": "tracefold.counted_only", "value": {"boolValue": true}}]}]}]}]}`)
+	for why, withheld := range map[string]int{
+		"the region was overloaded and only counted some traces": 0,
+		"r2 was overloaded and only counted some":                1,
+		"the region was down for 6 s":                            1,
+	} {
+		header := http.Header{"Tracefold-Warning": {"r1 from 2027-01-15T08:00:00Z to 2027-01-15T08:01:00Z is incomplete: " + why}}
+		answers, err := Question{exportView, "r1", "shop", second(0), second(60)}.read(time.Minute, header, bytes.ReplaceAll(export, []byte("\n"), nil))
+		if rows := answers[1]; err != nil || rows.Withheld != withheld || rows.row("pay (staging, 200)").Count != 1 {
+			t.Errorf("%s: %#v, %v", why, rows, err)
 		}
 	}
 }

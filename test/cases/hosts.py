@@ -9,7 +9,7 @@ def sh(line):
 class Hosts(Site):
     def __init__(self, centers=1, edges=3, flags=(), v6=False):
         self.dir, self.window, self.grace, self.binary, self.procs = WORK + "/site", 5, 2, NEW, {}
-        self.prefix, self.mask = ("fd77::", "/64 nodad") if v6 else ("10.77.0.", "/24")
+        self.prefix, self.mask = ("fd91::", "/64 nodad") if v6 else ("10.91.0.", "/24")
         sh("ip link add br0 type bridge && ip link set br0 address 02:00:00:00:00:01 up && ip addr add %s1%s dev br0" % (self.prefix, self.mask))
         self.hosts = {"center-%d" % i: "c%d.test" % i for i in range(1, centers + 1)} | {"r1-edge-%d" % i: "e%d.test" % i for i in range(1, edges + 1)}
         self.machines, self.made = {}, 1

@@ -6,7 +6,6 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/node/config"
-	"tracefold/internal/testenv"
 	"tracefold/internal/tools/fidelity/trial"
 	"tracefold/internal/tools/workload"
 )
@@ -16,7 +15,6 @@ func TestAMinuteOfTheReferenceWorkloadMeetsItsTargetSize(t *testing.T) {
 	if *which != "all" {
 		t.Skip("it runs only with -cases all")
 	}
-	testenv.KnownBugWithin(t, time.Hour, "Z9", `a minute takes \d+ bytes on the link`)
 	result, err := trial.Workload{
 		Traffic: workload.Config{Seed: 91208, Variant: workload.Reference, SpansPerSecond: 500_000, Regions: 1, Services: 2100},
 		Model:   model.Config{Window: time.Minute}, LinkRate: int64(config.DefaultLinkRate), Windows: 2, Shards: 3, SizeOnly: true,

@@ -1,8 +1,8 @@
-"""One region and its center on one machine. Each node has its own network namespace and its own ext4 disk.
+"""A region and its center on one machine. Each node has its own network namespace and its own ext4 disk.
 
 All packets pass through this process's namespace, which drops those of a cut and sends the link's through `carry`.
 """
-import argparse, collections, datetime, fcntl, glob, json, os, random, select, shutil, signal, ssl, struct, subprocess, sys, threading, time, urllib.request
+import argparse, collections, contextlib, datetime, fcntl, glob, http.client, json, os, random, select, shutil, signal, ssl, struct, subprocess, sys, threading, time, urllib.request
 
 EDGES, CENTERS, SENDERS = "10.7.1", "10.7.2", "10.7.3"
 LINK = [(EDGES + ".0/24", CENTERS + ".0/24")]
@@ -16,7 +16,11 @@ def arguments(doc):
     p.add_argument("--cores", required=True, nargs="+", help="each edge's cores, such as 0,1 2,3 4,5")
     p.add_argument("--out", required=True, type=os.path.abspath, help="a new folder for logs and records")
     p.add_argument("--in-memory", type=int, default=0, help="how many edges have their disk in memory, if the machine's own is too small or slow for all")
-    args = p.parse_args()
+    return isolate(p.parse_args())
+
+
+def isolate(args):
+    """Starts this program again with a network and mounts of its own."""
     if not os.environ.get("IN_DRILL"):
         os.execvpe("unshare", ["unshare", "-nm", sys.executable, "-u", *sys.argv], dict(os.environ, IN_DRILL="1"))
     return args
@@ -27,7 +31,7 @@ def sh(*words):
 
 
 def say(*words):
-    print(time.strftime("%H:%M:%S", time.gmtime()), *words)
+    sys.stdout.write(" ".join(map(str, [time.strftime("%H:%M:%S", time.gmtime()), *words])) + "\n")  # in one piece, as several threads write
 
 
 def unix(text):
@@ -68,6 +72,7 @@ class Node(Host):
     def __init__(self, site, name, ip, role, prefix, disk, in_memory=False):
         super().__init__(site, name, ip)
         self.role, self.prefix, self.disk, self.dir = role, prefix, disk, f"{site.out}/site/{name}"
+        self.program = site.args.tracefold
         self.data, self.image = self.dir + "/data", f"{site.out}/{'memory' if in_memory else 'disks'}/{name}"
         self.url = f"https://{ip}:{4318 if role == 'edge' else 7400}"
         os.mkdir(self.data)
@@ -83,7 +88,10 @@ class Node(Host):
         loop = subprocess.check_output(["losetup", "--find", "--show", "--direct-io=on", self.image], text=True).strip()  # or all is cached twice
         sh("mount", "-o", "discard", loop, self.data)
         sh("losetup", "--detach", loop)  # once it is unmounted
-        self.process = self.site.spawn(self.name, [*self.enter, *self.prefix, self.site.args.tracefold, self.role, "--config", self.dir + "/node.yaml"])
+        self.start()
+
+    def start(self):
+        self.process = self.site.spawn(self.name, [*self.enter, *self.prefix, self.program, self.role, "--config", self.dir + "/node.yaml"])
 
     def lose_power(self):
         """What was not synced is gone."""
@@ -122,7 +130,8 @@ class Site:
             child.kill()
         shutil.rmtree(self.out + "/disks")
 
-    def start(self, centers, disk):
+    def prepare(self, regions):
+        """Makes the folder for disks in memory, and puts the link between the center's subnet and each of these."""
         os.mkdir(self.out + "/memory")
         sh("mount", "-t", "tmpfs", "tmpfs", self.out + "/memory")  # goes with this process's mount namespace
         sh("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.default.rp_filter=0")
@@ -130,24 +139,33 @@ class Site:
         fcntl.ioctl(tun, 0x400454CA, struct.pack("16sH", b"wan", 0x1001))  # TUNSETIFF: bare IP packets
         self.spawn("link", [sys.executable, "-c", f"import hosts; hosts.carry({tun})"], pass_fds=[tun], cwd=sys.path[0])
         for line in ("link set lo up", "link set wan up", "route add default dev wan table 7", "rule add pref 2 iif wan lookup main",
-                     f"rule add pref 3 from {EDGES}.0/24 to {CENTERS}.0/24 lookup 7", f"rule add pref 3 from {CENTERS}.0/24 to {EDGES}.0/24 lookup 7"):
+                     *(f"rule add pref 3 from {a}.0/24 to {b}.0/24 lookup 7" for region in regions for a, b in ((region, CENTERS), (CENTERS, region)))):
             sh("ip", *line.split())
+
+    def start(self, centers, disk):
+        self.prepare([EDGES])
         edges, centers = [f"{EDGES}.{i + 1}" for i in range(len(self.args.cores))], [f"{CENTERS}.{i + 1}" for i in range(centers)]
         sh(self.args.tracefold, "init", "--dir", self.out + "/site", "--data-dir", "data",
            "--center", ",".join(centers), "--region", "r1=" + ",".join(edges))
         self.senders = Host(self, "senders", SENDERS + ".1")
         self.centers = [Node(self, f"center-{i + 1}", ip, "center", ["env", "GOMAXPROCS=4"], 16 << 30) for i, ip in enumerate(centers)]
         self.edges = [Node(self, f"r1-edge-{i + 1}", ip, "edge", ["taskset", "-c", self.args.cores[i]], disk, i < self.args.in_memory) for i, ip in enumerate(edges)]
+        if not self.ready(self.edges + self.centers):
+            sys.exit("the nodes did not start")
+
+    def ready(self, nodes):
+        """Reports whether the nodes are all ready within 90 tries, a second apart."""
         for _ in range(90):
             time.sleep(1)
-            if all(self.get(n, "/readyz") is not None for n in self.edges + self.centers):
-                return
-        sys.exit("the nodes did not start")
+            if all(self.get(n, "/readyz") is not None for n in nodes):
+                return True
+        return False
 
     def spawn(self, log, words, **options):
         with open(f"{self.out}/{log}.log", "a") as out:
-            self.children.append(subprocess.Popen([str(w) for w in words], stdout=out, stderr=out, **options))
-        return self.children[-1]
+            child = subprocess.Popen([str(w) for w in words], stdout=out, stderr=out, **options)
+        self.children.append(child)
+        return child
 
     def token(self, name):
         return open(f"{self.out}/site/clients/{name}.token").read().strip()
@@ -157,7 +175,7 @@ class Site:
         try:
             secure = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.ca))
             return urllib.request.build_opener(urllib.request.ProxyHandler({}), secure).open(request, timeout=5).read()
-        except OSError:
+        except (OSError, http.client.HTTPException):
             return None
 
     def drop(self, pairs, seconds, first=lambda: None):
@@ -214,7 +232,7 @@ class Site:
             while True:
                 if metrics := self.get(node, "/metrics"):
                     ours = dict(line.rsplit(" ", 1) for line in metrics.decode().splitlines() if line.startswith(("tracefold", "go_", "process_")) and "_bucket" not in line)
-                    with open(f"{self.out}/{node.name}.jsonl", "a") as out:
+                    with open(f"{self.out}/{node.name}.jsonl", "a") as out, contextlib.suppress(OSError, KeyError):  # it may have just been killed
                         print(json.dumps(dict(at=time.time(), **node.use(), **ours)), file=out)
                 time.sleep(10)
         for node in self.edges:

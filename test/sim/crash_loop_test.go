@@ -74,7 +74,6 @@ func TestEdgesThatAreKilledInTurnStopNoCommit(t *testing.T) {
 // The shards can read 1.2 times what the senders offer, so each replay leaves a backlog that takes minutes to read.
 func TestARegionWithLittleToSpareRecoversFromKillsInTurn(t *testing.T) {
 	t.Parallel()
-	testenv.KnownRace(t, "D15", `is not applied after|the region is behind`)
 	offered := offeredBytes(t, 63)
 	simulateNow(t, 63, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = config.Bytes(1.2 * offered) }, func(w *world) {
 		time.Sleep(4 * time.Minute)
@@ -88,6 +87,19 @@ func TestARegionWithLittleToSpareRecoversFromKillsInTurn(t *testing.T) {
 			}
 			time.Sleep(5 * time.Second)
 		}
+	})
+}
+
+// Each edge lives for 42 s, and a replay takes 55 s.
+func TestCommitsGoOnThoughNoEdgeLivesThroughAReplay(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	testenv.KnownBug(t, "D15", `is not applied after`)
+	offered := offeredBytes(t, 63)
+	simulateNow(t, 63, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = config.Bytes(1.2 * offered) }, func(w *world) {
+		time.Sleep(2 * time.Minute)
+		w.killInTurn(24, func() {})
+		w.requireFresh(3*time.Minute - w.cfg.Window)
 	})
 }
 

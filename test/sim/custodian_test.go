@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -32,13 +33,14 @@ type custodian struct {
 	mu        sync.Mutex
 	dropKeys  []string // of the last node that started with any, in the order of a shipper
 	disks     map[*machine]*vfs.Mem
-	committed map[segment.ID]int64              // the offset up to which models have had it
-	synced    map[segment.ID]map[*machine]int64 // the lengths of its copies, as of any removal
-	named     map[string]bool                   // the stored files that have had a name
-	spooled   map[string]string                 // the file of each entry
-	waiting   map[string]bool                   // those with records that were set aside, until a commit takes them
-	states    map[*coord.Mem]position.State     // the latest
-	filled    map[*coord.Mem]int64              // the revision that last spooled a model with data
+	committed map[segment.ID]int64                  // the offset up to which models have had it
+	synced    map[segment.ID]map[*machine]int64     // the lengths of its copies, as of any removal
+	named     map[string]bool                       // the stored files that have had a name
+	spooled   map[string]string                     // the file of each entry
+	inline    map[*coord.Mem]map[string]*spool.Item // by key: the present entries that have their model in them, and in no file
+	waiting   map[string]bool                       // those with records that were set aside, until a commit takes them
+	states    map[*coord.Mem]position.State         // the latest
+	filled    map[*coord.Mem]int64                  // the revision that last spooled a model with data
 }
 
 // guard has a custodian judge every removal.
@@ -46,6 +48,7 @@ func (w *world) guard() {
 	w.custodian = &custodian{
 		t: w.t, disks: map[*machine]*vfs.Mem{}, committed: map[segment.ID]int64{}, synced: map[segment.ID]map[*machine]int64{},
 		named: map[string]bool{}, spooled: map[string]string{}, waiting: map[string]bool{}, states: map[*coord.Mem]position.State{}, filled: map[*coord.Mem]int64{},
+		inline: map[*coord.Mem]map[string]*spool.Item{},
 	}
 }
 
@@ -75,7 +78,13 @@ func (c *custodian) observe(etcd *coord.Mem, e coord.Entry) {
 	if name, ok := strings.CutPrefix(e.Key, namePrefix); ok && e.Value != nil {
 		c.named[name] = true
 	}
+	if delete(c.inline[etcd], e.Key); c.inline[etcd] == nil {
+		c.inline[etcd] = map[string]*spool.Item{}
+	}
 	if it := new(spool.Item); c.reads(e, "spool/entry/", it) {
+		if it.File == "" {
+			c.inline[etcd][e.Key] = it
+		}
 		if it.Replaces != "" { // the model is withdrawn
 			delete(c.named, c.spooled[e.Key])
 		}
@@ -219,13 +228,25 @@ func (c *custodian) spare(f storedCopy) bool {
 	case spool.FilePrefix:
 		return !c.named[f.name] || c.delivered(window, f.data) || c.deliveredWithoutKeys(window, f.data)
 	case "model/", "sums/":
-		return c.has(func(other storedCopy) bool {
+		return kind == "model/" && !c.named[f.name] && c.spooledInline(window, f.data) || c.has(func(other storedCopy) bool {
 			return strings.HasPrefix(other.name, kind+window) || !c.named[f.name] && strings.HasPrefix(other.name, spool.FilePrefix+window)
 		})
 	case position.AsideDir:
 		return !c.waiting[f.name]
 	}
 	return true
+}
+
+// spooledInline reports whether an edge's etcd still has a model that the center has staged, in the spool's entry itself.
+func (c *custodian) spooledInline(window string, staged []byte) bool {
+	for m := range c.disks {
+		for _, it := range c.inline[m.etcd] {
+			if window == fmt.Sprintf("%s-%d-", m.cfg.Region, it.Start.Unix()) && len(it.Inline) > 0 && bytes.HasPrefix(staged, it.Inline) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // expires reports whether a center with a small disk gives up a model whose counts it keeps.

@@ -33,6 +33,7 @@ type sentSpan struct {
 	start, end        time.Time
 	failed            bool
 	collector         string            // an attribute of its batch's resource, if set
+	service           string            // that of its batch, in place of "shop"
 	odd               func(ptrace.Span) // changes what must not change its count
 	offered, acked    time.Time         // first; zero if never
 	resent            time.Time         // when an edge last admitted it again
@@ -192,6 +193,9 @@ func marshal(spans []*sentSpan) []byte {
 	rs.Resource().Attributes().PutStr("service.name", "shop")
 	list := rs.ScopeSpans().AppendEmpty().Spans()
 	for _, s := range spans {
+		if s.service != "" {
+			rs.Resource().Attributes().PutStr("service.name", s.service)
+		}
 		if s.collector != "" {
 			rs.Resource().Attributes().PutStr("collector.name", s.collector)
 		}
@@ -224,12 +228,15 @@ type window struct {
 	ModelBytes int64     `json:"model_bytes"`
 	BadClocks  []string  `json:"bad_clocks"`
 
-	Services []model.Coarsened `json:"coarsened_services"`
+	CountedOnly int               `json:"counted_only"`
+	Services    []model.Coarsened `json:"coarsened_services"`
 }
 
-// lostOnlyShared reports whether all that the window gave up, if anything, has no bearing on its percentiles.
-func (w window) lostOnlyShared() bool {
-	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyShared() })
+// keptPercentiles reports whether all that the window gave up, if anything, has no bearing on its percentiles.
+func (w window) keptPercentiles() bool {
+	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool {
+		return slices.ContainsFunc(c.GaveUp, func(what string) bool { return what != model.GaveUpShared && what != model.GaveUpWholeTraces })
+	})
 }
 
 func (w window) marked(reason string) bool {
@@ -407,7 +414,7 @@ func (o *oracle) checkFinal(w window) int {
 		if _, sent := most[op.Operation]; !sent {
 			t.Errorf("%+v: %s was never sent", w, op.Operation)
 		}
-		if !admits && w.lostOnlyShared() && !o.mayCountTwice(w) {
+		if !admits && w.keptPercentiles() && !o.mayCountTwice(w) {
 			o.checkPercentiles(w, op.Operation, op.Count, map[float64]float64{0.5: op.P50, 0.99: op.P99})
 		}
 	}

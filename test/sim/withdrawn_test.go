@@ -80,7 +80,6 @@ func faultsWhileAModelIsMadeAgain(t *testing.T, seed uint64) {
 // The region is down for a whole window, whose empty model is then delivered behind the one that cannot be read.
 func TestTheCenterRemovesNoLastCopyAfterADeliveryThatItRefused(t *testing.T) {
 	testenv.Long(t)
-	testenv.KnownRace(t, "K42", "center-1 has removed the last copy of model/")
 	faultsWhileAModelIsMadeAgain(t, 5016)
 }
 

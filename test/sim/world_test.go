@@ -20,6 +20,7 @@ import (
 	"tracefold/internal/base/memory"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center"
+	"tracefold/internal/center/bucket"
 	"tracefold/internal/edge"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
@@ -52,6 +53,7 @@ func someSeeds(n int) (list []uint64) {
 
 // world is one region and its center.
 type world struct {
+	bucket    bucket.Bucket // the center's, or nil
 	t         *testing.T
 	rng       *rand.Rand // for the test's own goroutine, whose draws must not depend on what the system does
 	cfg       config.Node
@@ -61,8 +63,9 @@ type world struct {
 	center    *machine
 	oracle    *oracle
 	custodian *custodian
-	script    []string    // the faults, with their times
-	mayStop   atomic.Bool // nodes may stop by themselves
+	script    []string     // the faults, with their times
+	mayStop   atomic.Bool  // nodes may stop by themselves
+	slotTime  atomic.Int64 // how long an edge takes to merge one slot
 }
 
 // machine is one node's hardware, and the process on it.
@@ -74,6 +77,8 @@ type machine struct {
 	disks int // how many it has had
 	skew  atomic.Int64
 	slept atomic.Int64 // the part of that which its boot clock has counted
+
+	processor processor
 
 	edge   atomic.Pointer[edge.Edge]
 	member atomic.Pointer[coord.Cluster] // nil until it has joined
@@ -128,11 +133,16 @@ func (w *world) build(edges int) {
 			w.edges = append(w.edges, m)
 		}
 	}
+	w.needVoters()
+}
+
+// needVoters makes the region's etcd work only while most voters do.
+func (w *world) needVoters() {
 	var voters []string
 	for _, m := range w.voters() {
 		voters = append(voters, m.cfg.Name)
 	}
-	etcd[pki.Edge].NeedQuorum(voters...)
+	w.edges[0].etcd.NeedQuorum(voters...)
 }
 
 func (w *world) voters() []*machine { return w.edges[:len(w.edges[0].cfg.Voters)] }
@@ -176,6 +186,9 @@ func (m *machine) start() {
 		Config: m.cfg, FS: m.disk, Network: m.w.network.Host(m.cfg.Name), Memory: memory.NewBudget(int64(m.cfg.MemoryBytes)),
 		Now:    func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 		Asleep: func() time.Duration { return time.Duration(m.slept.Load()) },
+
+		Processor: &m.processor,
+		Merged:    m.w.mergeCore(ctx),
 	}
 	// Each start has a new certificate, as a machine that was off for years needs one.
 	creds, err := m.w.ca.Credentials(pki.Identity{Role: m.cfg.Role, Region: m.cfg.Region, Name: m.cfg.Name})
@@ -206,7 +219,7 @@ func (m *machine) start() {
 
 func (m *machine) serve(ctx context.Context, env node.Env) error {
 	if m.cfg.Role == pki.Center {
-		return center.Serve(ctx, env)
+		return center.ServeWith(ctx, env, m.w.bucket)
 	}
 	e := edge.New(env)
 	m.edge.Store(e)

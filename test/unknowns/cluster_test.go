@@ -119,27 +119,28 @@ type node struct {
 	routes *http.ServeMux
 }
 
-func (n node) Deliver(ctx context.Context, region string, parcels []link.SentWindow) error {
-	for i, p := range parcels {
+func (n node) Deliver(ctx context.Context, region string, sentWindows []link.SentWindow) error {
+	for i, p := range sentWindows {
 		if n.has(lostModel, int(region[1]-'0'), int(p.Start.Sub(at(0))/time.Minute)) {
-			parcels[i].Model = nil
+			sentWindows[i].Model = nil
 		}
 	}
-	return n.Ledger.Deliver(ctx, region, parcels)
+	return n.Ledger.Deliver(ctx, region, sentWindows)
 }
 
 type cluster struct {
 	*history
+	limits  ledger.Limits // of the center nodes that start from now on
 	center  *linktest.Group
 	regions []linktest.Region
 	wans    []*linktest.WAN
 }
 
 func (h *history) start(t *testing.T) *cluster {
-	settings := querytest.Within(ledger.Limits{RetainModels: h.keeps(modelsExpire), RetainSums: h.keeps(sumsExpire)})
-	settings.Window, settings.Regions = time.Minute, []string{"r0", "r1", "r2"}
-	w, c := linktest.NewWorld(t), &cluster{history: h}
+	w, c := linktest.NewWorld(t), &cluster{history: h, limits: ledger.Limits{RetainModels: h.keeps(modelsExpire), RetainSums: h.keeps(sumsExpire)}}
 	c.center = w.NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 3, func(n *linktest.Node) {
+		settings := querytest.Within(c.limits)
+		settings.Window, settings.Regions = time.Minute, []string{"r0", "r1", "r2"}
 		own := node{ledger.New(n.Cluster, n.Store, settings), h, http.NewServeMux()}
 		engine := query.New(own.Ledger, n.Store, query.Limits{})
 		metrics := prom.New(engine, prom.Config{Window: time.Minute, Grace: grace})

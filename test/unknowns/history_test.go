@@ -11,7 +11,7 @@ import (
 
 const (
 	regions = 3
-	minutes = 24 // two roll-ups, and some windows after them
+	minutes = 24 // two blocks, and some windows after them
 	// A model holds spans of so many windows before its own, and of the one after.
 	mostLate = 2
 )

@@ -22,7 +22,7 @@ func (h *history) drawQuestion() question {
 		c := pick(h.Rand, h.causes...)
 		q.from = min(max(pick(h.Rand, c.from, c.to)-3+h.IntN(6), 0), minutes-1)
 	}
-	if q.to, q.region = min(q.from+pick(h.Rand, 1, 1, 2, 5), minutes), max(q.region, -1); h.IntN(6) == 0 { // over a roll-up
+	if q.to, q.region = min(q.from+pick(h.Rand, 1, 1, 2, 5), minutes), max(q.region, -1); h.IntN(6) == 0 { // over a block
 		q.from = h.IntN(2) * 10
 		q.to = q.from + pick(h.Rand, 10, 13)
 	}

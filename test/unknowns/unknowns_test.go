@@ -45,7 +45,7 @@ func TestUnknownIsNeverZeroNoneOrComplete(t *testing.T) {
 	}
 }
 
-// run asks once the last window is due, and again when any link that was cut has healed.
+// run asks once the last window is due, again when any link that was cut has healed, and at last when only blocks are left.
 func (h *history) run(t *testing.T) {
 	var windows [regions][]spool.Window
 	for region := range windows {
@@ -63,6 +63,10 @@ func (h *history) run(t *testing.T) {
 			c.wans[h.causes[i].region].Heal()
 			h.causes = slices.Delete(slices.Clone(h.causes), i, i+1)
 			time.Sleep(time.Minute)
+			c.ask(t)
+		}
+		if h.keeps(sumsExpire) == 0 {
+			c.fold(t)
 			c.ask(t)
 		}
 	})

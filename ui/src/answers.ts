@@ -399,7 +399,53 @@ export interface Profile {
   deeper?: boolean;
 }
 
+/** A figure is null where it is not known. */
+export type LiveCurve = Pick<Curve, "name" | "rate" | "errors" | "p50" | "p99">;
+
+export interface LiveCharts {
+  from: number;
+  step: number;
+  total: LiveCurve;
+  regions: LiveCurve[];
+  /** The regions whose counts are missing, or may be too low. */
+  lacking: string[];
+}
+
+export interface Failure {
+  service: string;
+  regions: string[];
+  start: Time;
+  since: Pick<Stats, "count" | "errors">;
+  before: Pick<Stats, "count" | "errors">;
+}
+
+/** The services that take most of a region's bytes. */
+export interface Costs {
+  region: string;
+  bytes: number;
+  services: ServiceCost[];
+  other_services: number;
+  other_bytes: number;
+  unknown?: string;
+}
+
+export interface ServiceCost {
+  service: string;
+  bytes: number;
+  parts?: Record<"names" | "trees" | "attributes" | "profiles", number>;
+  keys: { key: string; bytes: number }[];
+  gave_up?: string[];
+}
+
 export interface Answers {
+  model_costs: { regions: (Costs & { start?: Time; end?: Time; link_bytes: number })[] };
+  intake_costs: {
+    from: Time;
+    to: Time;
+    regions: (Costs & { requests: number; requests_read: number; gaps: { why: string }[] })[];
+  };
+  live: LiveCharts | null;
+  failing: { failing: Failure[]; omitted: number; unknown: string[]; judged: boolean };
   changes: { changes: Change[]; judged: boolean; unknown: string[]; comparison?: Compared };
   keys: {
     dimensions: { key: string; values: { value: string; spans: number }[]; omitted?: number }[];
@@ -419,6 +465,8 @@ export interface Answers {
   windows: Status & {
     bad_clocks: { service: string }[];
     strips: Strip[];
+    /** The steps to which the range is widened, for sums and for profiles and values. */
+    widened?: { sums?: string; details?: string };
     calls: { region: string; start: Time; end: Time; reason?: string }[];
   };
   services: Lacks & { rows: Row[] } & { earlier: string[] };

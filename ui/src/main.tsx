@@ -4,6 +4,7 @@ import type { Status } from "./answers";
 import { get, isBusy, longestWait } from "./api";
 import { clock, seconds } from "./format";
 import { AttributesPage } from "./pages/attributes";
+import { CostsPage } from "./pages/costs";
 import { Overview } from "./pages/overview";
 import { ProfilePage } from "./pages/profile";
 import { SearchPage } from "./pages/search";
@@ -36,6 +37,7 @@ const pages: Record<Page, Kind> = {
   attributes: { title: "Attributes", Body: AttributesPage },
   values: { title: "By value", Body: ValuesPage },
   profile: { title: "Profile", Body: ProfilePage },
+  costs: { title: "Costs", Body: CostsPage },
   traces: { title: "Traces", Body: Traces, real: true },
   search: { title: "Search", Body: SearchPage, real: true },
   trace: { title: "Trace", Body: TracePage, real: true },

@@ -2,7 +2,8 @@
 import { useEffect, useState } from "preact/hooks";
 import { rememberScroll, restoreScroll, stopRestoring } from "./scroll";
 
-export type Page = "" | "service" | "trees" | "attributes" | "values" | "traces" | "search" | "trace" | "profile";
+export type Page =
+  "" | "service" | "trees" | "attributes" | "values" | "traces" | "search" | "trace" | "profile" | "costs";
 
 /** Parameters. One that is undefined or empty is left out, and a list is repeated. */
 export type Params = Record<string, string | string[] | number | undefined>;

@@ -4,6 +4,7 @@ kind: ServiceAccount
 metadata:
   name: {{ quote .Release.Name }}
   labels: {{- include "tracefold.labels" . | nindent 4 }}
+  annotations: {{ toJson .Values.serviceAccountAnnotations }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role

@@ -4,6 +4,8 @@
 // processors, each hop of an acknowledgement waits 10 ms or more for one. So the
 // process gets more processors than it has cores, and long computations run on
 // threads that the kernel serves last.
+//
+// At the center, the long computations are what keeps data fresh. So there they get as much of a core as any other thread, except for those under Last.
 package background
 
 import (
@@ -21,6 +23,7 @@ import (
 var (
 	cores   = runtime.GOMAXPROCS(0)
 	enabled atomic.Bool
+	favored atomic.Bool
 	turns   = make(chan struct{}, cores)
 )
 
@@ -34,6 +37,18 @@ func Enable(spare int) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(cores + spare)
 	}
+}
+
+// Favor gives the threads of Do the usual weight, for the rest of the process's life. They still preempt no other thread.
+func Favor() { favored.Store(true) }
+
+// Last is Do for work that has the low priority even after Favor. So have the calls of Do, All and Each that fn makes itself.
+func Last(fn func()) {
+	if !enabled.Load() {
+		fn()
+		return
+	}
+	_ = onThreads(true, func() error { fn(); return nil })
 }
 
 // Do runs fn on a thread of low priority, and waits for it. Goroutines that fn
@@ -66,7 +81,9 @@ func InTurn(fn func()) {
 }
 
 // All runs some functions side by side, each as Do does, and returns an error of theirs.
-func All(fns ...func() error) error {
+func All(fns ...func() error) error { return onThreads(!favored.Load() || threadIsLow(), fns...) }
+
+func onThreads(low bool, fns ...func() error) error {
 	var all errgroup.Group
 	var fault atomic.Pointer[string]
 	for _, fn := range fns {
@@ -78,7 +95,7 @@ func All(fns ...func() error) error {
 			}()
 			if enabled.Load() {
 				runtime.LockOSThread() // for good, as only root may raise its priority again
-				lowerThread()
+				setThread(low)
 			}
 			return fn()
 		})
@@ -97,7 +114,7 @@ type Queue chan struct{}
 // NewQueue returns a queue with that many places, and at least one.
 func NewQueue(places int) Queue { return make(Queue, max(places, 1)) }
 
-// Compute returns what fn does, in the background and in its turn, unless ctx ends first.
+// Compute returns what fn does, under Last and in its turn, unless ctx ends first.
 func Compute[T any](ctx context.Context, q Queue, fn func() (T, error)) (result T, err error) {
 	select {
 	case q <- struct{}{}:
@@ -105,6 +122,6 @@ func Compute[T any](ctx context.Context, q Queue, fn func() (T, error)) (result 
 	case <-ctx.Done():
 		return result, ctx.Err()
 	}
-	Do(func() { result, err = fn() })
+	Last(func() { result, err = fn() })
 	return result, err
 }

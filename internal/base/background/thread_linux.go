@@ -6,15 +6,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lowerThread gives the thread about a tenth of the others' weight, and keeps it
-// from preempting them. Any less, and the collector would wait long for it to stop.
-func lowerThread() {
-	nice := 0
+// usualNice is that of the process.
+var usualNice = threadNice()
+
+func threadNice() int32 {
 	if now, err := unix.SchedGetAttr(0, 0); err == nil {
-		nice = int(now.Nice)
+		return now.Nice
 	}
-	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(min(nice+10, 19))}, 0) // a sandbox may forbid it
+	return 0
 }
+
+// setThread keeps the thread from preempting others. If it is to be low, it gets about a tenth
+// of their weight. Any less, and the collector would wait long for it to stop.
+func setThread(low bool) {
+	nice := threadNice()
+	if low {
+		nice = min(nice+10, 19)
+	}
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice}, 0) // a sandbox may forbid it
+}
+
+func threadIsLow() bool { return threadNice() > usualNice }
 
 func threadTime() (time.Duration, bool) {
 	var t unix.Timespec

@@ -42,3 +42,24 @@ func TestWorkedLeavesOutWaiting(t *testing.T) {
 		}
 	})
 }
+
+// D563: queries had ten times the weight of the models that a center was applying.
+func TestFavoredWorkHasTheUsualWeightUnlessItIsUnderLast(t *testing.T) {
+	if usualNice == 19 {
+		t.Skip("the process has the lowest priority already")
+	}
+	Enable(2)
+	expect := func(what string, low bool) func() {
+		return func() {
+			if threadIsLow() != low {
+				t.Errorf("%s has the nice value %d", what, threadNice())
+			}
+		}
+	}
+	Do(expect("work at an edge", true))
+	Favor()
+	defer favored.Store(false)
+	Do(func() { Do(expect("favored work", false)) })
+	Last(expect("work under Last", true))
+	Last(func() { Do(expect("work that it starts", true)) })
+}

@@ -4,7 +4,9 @@ package background
 
 import "time"
 
-func lowerThread() {}
+func setThread(bool) {}
+
+func threadIsLow() bool { return false }
 
 func threadTime() (time.Duration, bool) { return 0, false }
 

@@ -33,3 +33,6 @@ func Later(a, b time.Time) time.Time {
 	}
 	return a
 }
+
+// Age returns the time since a moment in Unix nanoseconds, rounded for a log.
+func Age(since int64) time.Duration { return time.Since(time.Unix(0, since)).Round(time.Millisecond) }

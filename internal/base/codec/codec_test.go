@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tracefold/internal/base/version"
 )
 
 // Bytes of one format must not pass for another's.
@@ -43,6 +45,24 @@ func TestOlderVersionsOpenDownToTheOldest(t *testing.T) {
 		b := Format{Magic: "TEST", Version: version}.Wrap(nil, []byte("body"))
 		if _, err := reader.Unwrap(b); (err == nil) != opens || err != nil && !errors.Is(err, ErrVersion) || VersionOf(b) != version {
 			t.Errorf("version %d: %v", version, err)
+		}
+	}
+}
+
+func TestANewVersionIsWrittenOnlyOnceTheGroupHasReachedIt(t *testing.T) {
+	defer version.Set(version.Group())
+	format := Format{Name: "thing", Magic: "TEST", Version: 3, Oldest: 2, Since: 5}
+	version.Set(4)
+	begun := format.Now()
+	for group, want := range map[version.Number]byte{4: 2, 5: 3, 6: 3} {
+		version.Set(group)
+		for _, b := range [][]byte{format.Wrap(nil), format.Join(), format.WrapJSON(1), format.At(group).Wrap(nil)} {
+			if _, err := format.Unwrap(b); err != nil || VersionOf(b) != want {
+				t.Errorf("a group of version %d writes version %d, not %d: %v", group, VersionOf(b), want, err)
+			}
+		}
+		if old, later := VersionOf(begun.Wrap(nil)), VersionOf(format.As(3).Wrap(nil)); old != 2 || later != 3 {
+			t.Errorf("versions that were chosen as 2 and 3 are %d and %d in a group of version %d", old, later, group)
 		}
 	}
 }

@@ -15,14 +15,14 @@ func Zstd(level zstd.EncoderLevel, window int, most uint64) (*zstd.Encoder, *zst
 }
 
 // ZstdWith is Zstd with a dictionary of typical content, unless that is empty. The decoder also reads what was made without.
-func ZstdWith(level zstd.EncoderLevel, window int, most uint64, dictionary string) (*zstd.Encoder, *zstd.Decoder) {
+func ZstdWith(level zstd.EncoderLevel, window int, most uint64, dictionary string, more ...zstd.EOption) (*zstd.Encoder, *zstd.Decoder) {
 	writing := []zstd.EOption{zstd.WithEncoderLevel(level), zstd.WithWindowSize(window),
 		zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), 4))}
 	reading := []zstd.DOption{zstd.WithDecoderMaxMemory(most), zstd.WithDecoderConcurrency(0)}
 	if dictionary != "" {
 		writing, reading = append(writing, zstd.WithEncoderDictRaw(1, []byte(dictionary))), append(reading, zstd.WithDecoderDictRaw(1, []byte(dictionary)))
 	}
-	e, err := zstd.NewWriter(nil, writing...)
+	e, err := zstd.NewWriter(nil, append(writing, more...)...)
 	if err != nil {
 		panic(err)
 	}

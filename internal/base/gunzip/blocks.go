@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+
+	"tracefold/internal/base/crc"
 )
 
 // inflater reads the usual gzip (RFC 1951 and 1952). Its methods report whether they could; they give no reason.
@@ -28,7 +30,7 @@ func (f *inflater) member(dst, src []byte) (n int, ok bool) {
 			return 0, false
 		}
 	}
-	sizeAndSum := uint64(f.out)<<32 | uint64(checksum(dst[:f.out], f.in[:]))
+	sizeAndSum := uint64(f.out)<<32 | uint64(crc.IEEE.Update(0, dst[:f.out]))
 	return f.out, (f.pos+7)/8+trailer == len(f.src) && binary.LittleEndian.Uint64(src[len(src)-trailer:]) == sizeAndSum
 }
 

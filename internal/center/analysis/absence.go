@@ -30,7 +30,7 @@ type side struct {
 	// spans returns the exact counts of a service's operations or, for sums.Calls, of its callees.
 	spans func(service string, table sums.Table) map[string]sums.Value
 	err   error // the first that spans met
-	// cut means that the two sides' trees differ by calls that came late, so that what either lacks proves nothing.
+	// cut means that the two sides' trees differ by calls that came late or were only counted, so that what either lacks proves nothing.
 	cut bool
 }
 
@@ -112,7 +112,7 @@ func provenIf(proven bool) absence {
 // neverCalled reports whether the sums rule out a call. parent is nil at the top of a tree.
 func (s *side) neverCalled(parent, op *span.Op) bool {
 	return s.spans(op.Service, sums.Totals)[op.Name].Count == 0 ||
-		parent != nil && parent.Service != op.Service && s.spans(parent.Service, sums.Calls)[op.Service].Count == 0
+		parent != nil && parent.Service != op.Service && s.spans(parent.Service, sums.Calls)[op.Service].Count == 0 && len(lackingTraces(s.Incomplete)) == 0
 }
 
 // sides is the call trees of a range and of its baseline. Without a baseline, before has no trees.

@@ -38,14 +38,16 @@ type Server struct {
 	// These limit how many of each are made at once.
 	overviews, summaries, callTrees, onsets *semaphore.Weighted
 
-	needsModels bool // see ofModels
+	rounds *rounds // of the overviews
+
+	needsModels, needsDetails bool // see ofModels and ofDetails
 }
 
 // New returns a server that reads from e.
 func New(e *query.Engine) *Server {
 	return &Server{
 		engine: e, overviews: semaphore.NewWeighted(4), summaries: semaphore.NewWeighted(16),
-		callTrees: semaphore.NewWeighted(callTreesAtOnce), onsets: semaphore.NewWeighted(8),
+		callTrees: semaphore.NewWeighted(callTreesAtOnce), onsets: semaphore.NewWeighted(8), rounds: new(rounds),
 	}
 }
 

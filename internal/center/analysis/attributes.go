@@ -52,7 +52,7 @@ func (s *Server) attributes(r *http.Request, f query.Filter) (any, error) {
 		slices.SortStableFunc(found, func(a, b suspect) int { return a.Tier() - b.Tier() })
 		return first(found, maxFindings)
 	}
-	answer := &causes{ranked(served.Failing, all.Failing), ranked(served.Slow, all.Slow), all.Read, all.Models}
+	answer := &causes{ranked(served.Failing, all.Failing), ranked(served.Slow, all.Slow), all.Read, all.Models, countedOnly{lackingTraces(all.Incomplete)}}
 	if base == nil {
 		return answer, nil
 	}
@@ -65,6 +65,7 @@ type causes struct {
 	Slow    []suspect `json:"slow"`
 	Read    int       `json:"read"` // of the range's Models
 	Models  int       `json:"models"`
+	countedOnly
 }
 
 // addDeploy judges the versions that have taken over most spans since the baseline. Their pods and hosts are
@@ -175,4 +176,12 @@ func attributeRow(l query.Labels) rowKey {
 		return rowKey{Role: emptyValue}
 	}
 	return rowKey{Name: strings.TrimPrefix(l.Name, hasValue)}
+}
+
+// ofValues returns the server for counts by value. Only those of a whole service's attributes outlive the models.
+func (s *Server) ofValues(f query.Filter, operation string, dimension bool) *Server {
+	if dimension || !query.KeepsValues(f, operation) {
+		return s.ofModels()
+	}
+	return s.ofDetails()
 }

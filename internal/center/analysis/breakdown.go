@@ -126,6 +126,7 @@ type table struct {
 	Total stats `json:"total"`
 	lacks
 	Compared bool `json:"compared"`
+	countedOnly
 }
 
 func (s *Server) table(ctx context.Context, by split, f query.Filter, base *query.Filter) (_ table, err error) {
@@ -169,7 +170,9 @@ func (s *Server) table(ctx context.Context, by split, f query.Filter, base *quer
 		}
 		rows = append(rows, r)
 	}
-	return table{rows, total.stats(), lacking, p.base != nil}, err
+	t := table{Rows: rows, Total: total.stats(), lacks: lacking, Compared: p.base != nil}
+	err = cmp.Or(err, s.markCounted(ctx, &t, by, p))
+	return t, err
 }
 
 func compareKeys(a, b rowKey) int {

@@ -3,11 +3,12 @@ package analysis
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
+	"unique"
 
-	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/query"
 )
@@ -237,18 +238,18 @@ func (s *Server) judge(ctx context.Context, all []delivery, q selection, until t
 		return nil, 0, err
 	}
 	for _, h := range histories {
-		windows = max(windows, len(slices.DeleteFunc(slices.Clone(h.windows), func(entries []entry) bool { return len(entries) == 0 })))
+		windows = max(windows, len(slices.DeleteFunc(slices.Clone(h.windows), func(window *entries) bool { return len(window.subjects) == 0 })))
 	}
 	subjects, err := s.requests(ctx, histories, q.Filter)
 	if err != nil {
 		return nil, 0, err
 	}
 	ofValues, err := s.blameValues(ctx, q, subjects)
-	reckon(q.Filter, func() {
-		for who, tracks := range subjects {
-			found = append(found, changesOf(who, tracks, ofValues[who], until)...)
-		}
-	})
+	if err != nil {
+		return nil, 0, err
+	}
+	bySubject, err := forSubjects(ctx, s.engine, subjects, func(who subject, tracks []*track) []*change { return changesOf(who, tracks, ofValues[who], until) })
+	found = slices.Concat(slices.Collect(maps.Values(bySubject))...)
 	// What a service's other spans do when it stops serving is a part of that change.
 	ofRequests := map[string][]*change{}
 	for _, c := range found {
@@ -263,37 +264,40 @@ func (s *Server) judge(ctx context.Context, all []delivery, q selection, until t
 	return found, windows, err
 }
 
-// reckon does work that reads nothing. That on all services gives way to other queries.
-func reckon(q query.Filter, work func()) {
-	if q.Service == "" {
-		background.Do(work)
-	} else {
-		work()
+// forSubjects returns what fn gives for each subject. It works in short turns, side by side, so fn must read nothing.
+func forSubjects[In, Out any](ctx context.Context, e *query.Engine, subjects map[subject]In, fn func(subject, In) Out) (map[subject]Out, error) {
+	const perTask = 128
+	order, results := slices.Collect(maps.Keys(subjects)), make([]Out, len(subjects))
+	err := e.WorkOnEach(ctx, (len(order)+perTask-1)/perTask, func(task int) error {
+		for i := task * perTask; i < min((task+1)*perTask, len(order)); i++ {
+			results[i] = fn(order[i], subjects[order[i]])
+		}
+		return nil
+	})
+	all := make(map[subject]Out, len(order))
+	for i, who := range order {
+		all[who] = results[i]
 	}
+	return all, err
 }
 
 // requests returns each subject's tracks, with their findings. As on its pages, a service's other spans matter if it serves none in q's range.
 func (s *Server) requests(ctx context.Context, histories []*history, q query.Filter) (map[subject][]*track, error) {
-	serves := map[string]bool{}
-	reckon(q, func() {
-		for _, h := range histories {
-			for i, entries := range h.windows {
-				if !h.starts[i].Add(h.Window).After(q.From) || !h.starts[i].Before(q.To) {
-					continue
-				}
-				for _, e := range entries {
-					if who := e.subject.Value(); who.served {
-						serves[who.service] = true
-					}
+	serving, serves := map[unique.Handle[subject]]bool{}, map[string]bool{}
+	for _, h := range histories {
+		for i, window := range h.windows {
+			for j := 0; j < len(window.subjects) && h.starts[i].Add(h.Window).After(q.From) && h.starts[i].Before(q.To); j++ {
+				if who := window.subjects[j]; who.Value().served && !serving[who] {
+					serving[who], serves[who.Value().service] = true, true
 				}
 			}
 		}
-	})
-	all := map[subject][]*track{}
-	for _, h := range histories {
-		var tracks map[subject]*track
-		reckon(q, func() { tracks = h.tracks(serves) })
-		found, err := s.findings(ctx, h, q, tracks)
+	}
+	regions, err := inFew(ctx, histories, func(ctx context.Context, h *history) (tracks map[subject]*track, _ error) {
+		if err := s.engine.Work(ctx, func() error { tracks = h.tracks(serves); return nil }); err != nil {
+			return nil, err
+		}
+		found, err := s.findings(ctx, h, tracks)
 		if err != nil {
 			return nil, err
 		}
@@ -306,26 +310,32 @@ func (s *Server) requests(ctx context.Context, histories []*history, q query.Fil
 				f.track = t
 				t.found = append(t.found, f)
 			}
+		}
+		return tracks, nil
+	})
+	all := map[subject][]*track{}
+	for _, tracks := range regions {
+		for who, t := range tracks {
 			all[who] = append(all[who], t)
 		}
 	}
-	return all, nil
+	return all, err
 }
 
 // findings returns those of a history's tracks, without the tracks. The fleet's are kept, as a delivery changes only one region's.
-func (s *Server) findings(ctx context.Context, h *history, q query.Filter, tracks map[subject]*track) (map[subject][]finding, error) {
-	find := func() (found map[subject][]finding, bytes int64, _ error) {
-		found = make(map[subject][]finding, len(tracks))
-		reckon(q, func() {
-			for who, t := range tracks {
-				own := t.findings()
-				for i := range own {
-					own[i].track = nil
-				}
-				found[who], bytes = own, bytes+2*who.bytes()+sizeOf(own)
+func (s *Server) findings(ctx context.Context, h *history, tracks map[subject]*track) (map[subject][]finding, error) {
+	find := func() (found map[subject][]finding, bytes int64, err error) {
+		found, err = forSubjects(ctx, s.engine, tracks, func(_ subject, t *track) []finding {
+			own := t.findings()
+			for i := range own {
+				own[i].track = nil
 			}
+			return own
 		})
-		return found, bytes, nil
+		for who, own := range found {
+			bytes += 2*who.bytes() + sizeOf(own)
+		}
+		return found, bytes, err
 	}
 	if h.version == "" {
 		found, _, err := find()

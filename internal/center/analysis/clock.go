@@ -36,7 +36,7 @@ func compareRegions(a, b string) int {
 }
 
 // stepFor returns a step that holds whole windows of every region. Long ones
-// are whole roll-ups, which are much cheaper to read.
+// are whole steps of blocks, which are much cheaper to read.
 func stepFor(f query.Filter, regions []query.Region) time.Duration {
 	unit := time.Duration(0)
 	for _, r := range regions {
@@ -48,12 +48,7 @@ func stepFor(f query.Filter, regions []query.Region) time.Duration {
 		unit = time.Minute
 	}
 	least := f.To.Sub(f.From) / maxSteps
-	switch {
-	case least > 10*time.Minute:
-		unit = lcm(unit, time.Hour)
-	case least > time.Minute:
-		unit = lcm(unit, 10*time.Minute)
-	}
+	unit = lcm(unit, query.StoredStep(least))
 	return max((least+unit-1)/unit, 1) * unit
 }
 

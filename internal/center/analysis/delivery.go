@@ -36,6 +36,25 @@ func (all intervals) without(cut interval) (left intervals) {
 	return left
 }
 
+func (all intervals) withoutAll(cuts intervals) intervals {
+	for _, cut := range cuts {
+		all = all.without(cut)
+	}
+	return all
+}
+
+// widened returns the intervals as a function aligns them, with those joined that then overlap.
+func (all intervals) widened(align func(from, to time.Time) (time.Time, time.Time)) (wide intervals) {
+	for _, i := range all {
+		if from, to := align(i.From, i.To); len(wide) > 0 && from.Before(wide[len(wide)-1].To) {
+			wide[len(wide)-1].To = to
+		} else {
+			wide = wide.and(from, to)
+		}
+	}
+	return wide
+}
+
 func (all intervals) and(from, to time.Time) intervals {
 	if from.Before(to) {
 		return append(all, interval{from, to})
@@ -72,6 +91,8 @@ type delivery struct {
 	// peers is all regions, selected or not.
 	peers []query.Region
 	now   time.Time // by the center's clock
+	// align widens a range to the steps in which the answer's data is kept.
+	align func(from, to time.Time) (time.Time, time.Time)
 }
 
 // deliveries returns those of the regions that a filter selects.
@@ -87,9 +108,14 @@ func (s *Server) deliveries(ctx context.Context, f query.Filter) ([]delivery, er
 	coverage, err := s.coverage(ctx, f, regions)
 	all := make([]delivery, len(regions))
 	for i, r := range regions {
-		applied := intervals{}.and(ledger.Floor(f.From, r.Window), clock.Earlier(ledger.Ceil(f.To, r.Window), r.Next))
+		align := r.Align
+		if s.needsDetails {
+			align = r.AlignDetails
+		}
+		from, to := align(f.From, f.To)
+		applied := intervals{}.and(from, clock.Earlier(to, r.Next))
 		applied = without(applied, r.Name, coverage.Gaps)
-		d := delivery{r, without(applied.within(interval{r.First, r.Next}), r.Name, coverage.Incomplete), applied, nil, r.Next, peers, s.engine.Now()}
+		d := delivery{r, without(applied.within(interval{r.First, r.Next}), r.Name, coverage.Incomplete), applied, nil, r.Next, peers, s.engine.Now(), align}
 		for _, gap := range coverage.Gaps {
 			if gap.Region == r.Name && gap.State == ledger.Lost {
 				d.lost = d.lost.and(gap.Start, gap.End)
@@ -100,9 +126,9 @@ func (s *Server) deliveries(ctx context.Context, f query.Filter) ([]delivery, er
 				d.filled = run.Start
 			}
 		}
-		for _, run := range d.whole {
-			d.short = d.short.without(run)
-		}
+		// A long step cannot tell the spans of its whole windows from those of the others, nor from those that came late for lost ones.
+		d.whole = d.whole.withoutAll(applied.withoutAll(d.whole).widened(align)).withoutAll(d.lost.widened(align))
+		d.short = applied.withoutAll(d.whole)
 		all[i] = d
 	}
 	return all, err
@@ -112,6 +138,13 @@ func (s *Server) deliveries(ctx context.Context, f query.Filter) ([]delivery, er
 func (s *Server) ofModels() *Server {
 	strict := *s
 	strict.needsModels = true
+	return &strict
+}
+
+// ofDetails is ofModels for profiles and counts by value, which blocks keep for longer.
+func (s *Server) ofDetails() *Server {
+	strict := *s
+	strict.needsDetails = true
 	return &strict
 }
 
@@ -126,6 +159,13 @@ func (s *Server) coverage(ctx context.Context, f query.Filter, regions []query.R
 		return query.Coverage{}, err
 	}
 	c := answer.Coverage
+	if s.needsDetails {
+		details, err := s.engine.DetailCoverage(ctx, f)
+		if err != nil {
+			return c, err
+		}
+		c.Gaps, c.Incomplete = details.Gaps, append(c.Incomplete, details.Incomplete...)
+	}
 	if s.needsModels {
 		windows, err := s.engine.States(ctx, f)
 		if err != nil {
@@ -193,15 +233,16 @@ func unrated(all []delivery, i interval) []string {
 // was delivered, as in the API. Rates are of the whole windows, or of the incomplete ones if there are only those.
 func (d delivery) tallies(ctx context.Context, read source, q query.SumsQuery) (map[query.Labels]*tally, error) {
 	q.Filter = d.only(q.Filter)
+	q.From, q.To = d.align(q.From, q.To)
 	points, err := read(ctx, q)
 	all, rated := map[query.Labels]*tally{}, map[query.Labels]float64{}
 	for i, p := range points {
 		all[p.Labels], rated[p.Labels] = &points[i].tally, p.Spans
 	}
 	q.CountsOnly = true
-	unrated := d.lost
+	unrated := d.lost.widened(d.align).withoutAll(d.short.widened(d.align))
 	if len(d.whole) > 0 {
-		unrated = slices.Concat(d.lost, d.short)
+		unrated = slices.Concat(unrated, d.short.widened(d.align))
 	}
 	for i := 0; i < len(unrated) && err == nil; i++ {
 		q.Filter = unrated[i].in(q.Filter)

@@ -87,7 +87,7 @@ type flame struct {
 // profile is a service's flame graph. The baseline is another range, another version, or both.
 func (s *Server) profile(r *http.Request, f query.Filter) (any, error) {
 	ctx := r.Context()
-	s, f.Dimensions = s.ofModels(), nil // profiles have none
+	s, f.Dimensions = s.ofDetails(), nil // profiles have none
 	base, err := baseline(r, f)
 	if err != nil {
 		return nil, err
@@ -133,11 +133,18 @@ func (s *Server) profile(r *http.Request, f query.Filter) (any, error) {
 	root.prune(uint64(leastFrame * float64(root.Value)))
 	delete(versions, "")
 	all := functions(now.Merger, before.Merger, root, moved)
+	hot, caveats := hottest(all, root, before, now), slices.Clone(now.Caveats)
+	if before.Stackless > 0 {
+		caveats = append(caveats, "in the baseline, "+query.StacklessCaveat(before.Stackless))
+	}
+	if before.Stackless > costlierFunction.difference { // then every function seems to have grown
+		hot = nil
+	}
 	return flame{
-		Type: now.Type, Root: root, Functions: list(all), Hot: hottest(all, root, before, now),
+		Type: now.Type, Root: root, Functions: list(all), Hot: hot,
 		Cores: now.cores, CoresBefore: before.cores, Versions: list(slices.Sorted(maps.Keys(versions))), Without: p.without,
 		Coarsened: folded || len(coarse) > 0, Deeper: deeper,
-		Operation: q.Operation, Operations: list(now.Operations), Caveats: list(now.Caveats),
+		Operation: q.Operation, Operations: list(now.Operations), Caveats: list(caveats),
 	}, err
 }
 

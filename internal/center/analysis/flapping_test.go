@@ -14,7 +14,7 @@ func TestTroubleInEverySecondWindowIsAChangeWhileItLasts(t *testing.T) {
 				flapping.readings[i].errors = 24
 			}
 		}
-		if found := errorMeasure.findings(flapping); len(found) != 1 || found[0].first != 12 || found[0].over != 0 {
+		if found := errorMeasure.findings(flapping, errorMeasure.samples(flapping)); len(found) != 1 || found[0].first != 12 || found[0].over != 0 {
 			t.Errorf("after %d windows, the changes are %+v", windows, found)
 		}
 	}

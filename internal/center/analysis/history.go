@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -37,7 +38,14 @@ func (s *Server) reached(ctx context.Context, f query.Filter) ([]delivery, error
 	if err != nil {
 		return nil, err
 	}
-	return s.deliveries(ctx, reach(f, regions))
+	f = reach(f, regions)
+	all, err := s.deliveries(ctx, f)
+	for i, d := range all { // a change is found by comparing single windows
+		for _, run := range d.CoarseRuns(f.From, f.To) {
+			all[i].whole = all[i].whole.without(interval{run.Start, run.End})
+		}
+	}
+	return all, err
 }
 
 // reach widens a range to its history.
@@ -102,12 +110,15 @@ func (r *reading) add(o *reading) {
 	r.count, r.errors, r.refused, r.received = r.count+o.count, r.errors+o.errors, r.refused+o.refused, r.received+o.received
 }
 
+// readingOf uses up the histogram of v.
 func readingOf(v *tally) reading {
 	r := reading{count: float32(v.Spans), errors: float32(v.Failures), refused: float32(v.refused), received: float32(v.Count)}
+	durations := v.Durations.Accumulate()
+	at := func(q float64) uint16 { return hist.Index(hist.Value(durations.At(q).Index)) }
 	for i, p := range percentiles {
-		if lo, hi, ok := windowSigmas.percentileBounds(v, p.q); ok {
-			l, bucket := &r.latency[i], hist.Index(v.Durations.Quantile(p.q))
-			l.bucket, l.below, l.above, l.known = bucket, bucket-hist.Index(lo), hist.Index(hi)-bucket, true
+		if lo, hi, ok := windowSigmas.rankBounds(v, p.q); ok {
+			l, bucket := &r.latency[i], at(p.q)
+			l.bucket, l.below, l.above, l.known = bucket, bucket-at(lo), at(hi)-bucket, true
 		}
 	}
 	return r
@@ -122,18 +133,11 @@ type subject struct {
 // bytes is about the memory that it takes.
 func (who subject) bytes() int64 { return int64(64 + len(who.service) + len(who.operation)) }
 
-type entry struct {
-	subject unique.Handle[subject]
-	reading
-	values []valueReading       // its versions, if it has several, and its suspects
-	alone  unique.Handle[cause] // its version, if it has only one
-}
-
 // history is one region's sampled windows. A subject that is absent from one had no spans in it.
 type history struct {
 	delivery
 	starts    []time.Time
-	windows   [][]entry
+	windows   []*entries
 	late      map[string]time.Duration     // by service, unless the delivery is one service's own
 	version   string                       // of the fleet's: it is equal only for equal histories
 	versionOf func(start time.Time) uint64 // see query.Engine.WindowVersions
@@ -154,18 +158,18 @@ func (s *Server) history(ctx context.Context, d delivery, page selection) (*hist
 	if h.versionOf, err = s.engine.WindowVersions(ctx, q.Filter); err != nil {
 		return nil, err
 	}
-	read := func(starts []time.Time) ([][]entry, error) { return s.readService(ctx, q, starts, d.Window) }
+	read := func(starts []time.Time) ([]*entries, error) { return s.readService(ctx, q, starts, d.Window) }
 	if q.Service == "" {
 		read, err = s.fleetReader(ctx, h, q)
 	}
 	lives := lives{}
 	for spare := maxBirthWindows; len(starts) > 0 && err == nil; spare -= len(starts) {
-		var windows [][]entry
+		var windows []*entries
 		windows, err = read(starts)
-		for i, entries := range windows {
+		for i, own := range windows {
 			at, _ := slices.BinarySearchFunc(h.starts, starts[i], time.Time.Compare)
-			h.starts, h.windows = slices.Insert(h.starts, at, starts[i]), slices.Insert(h.windows, at, entries)
-			lives.add(starts[i], entries)
+			h.starts, h.windows = slices.Insert(h.starts, at, starts[i]), slices.Insert(h.windows, at, own)
+			lives.add(starts[i], own)
 		}
 		starts = first(h.nearBirth(lives), spare)
 	}
@@ -180,12 +184,12 @@ type life struct {
 
 type lives map[unique.Handle[subject]]*life
 
-func (all lives) add(start time.Time, entries []entry) {
-	for _, e := range entries {
-		if l := all[e.subject]; l != nil {
+func (all lives) add(start time.Time, window *entries) {
+	for _, who := range window.subjects {
+		if l := all[who]; l != nil {
 			l.first, l.windows = clock.Earlier(l.first, start), l.windows+1
 		} else {
-			all[e.subject] = &life{start, 1}
+			all[who] = &life{start, 1}
 		}
 	}
 }
@@ -214,7 +218,7 @@ func (h *history) nearBirth(all lives) []time.Time {
 }
 
 // readService reads some windows of one service, those in a row together.
-func (s *Server) readService(ctx context.Context, q query.SumsQuery, starts []time.Time, length time.Duration) (all [][]entry, _ error) {
+func (s *Server) readService(ctx context.Context, q query.SumsQuery, starts []time.Time, length time.Duration) (all []*entries, _ error) {
 	for rest := starts; len(rest) > 0; rest = starts[len(all):] {
 		n := 1
 		for n < len(rest) && rest[n].Sub(rest[n-1]) == length {
@@ -230,41 +234,66 @@ func (s *Server) readService(ctx context.Context, q query.SumsQuery, starts []ti
 }
 
 // fleetReader returns a function that reads every service, a window at a time. Each is kept until late spans or a join change it.
-func (s *Server) fleetReader(ctx context.Context, h *history, q query.SumsQuery) (func([]time.Time) ([][]entry, error), error) {
+func (s *Server) fleetReader(ctx context.Context, h *history, q query.SumsQuery) (func([]time.Time) ([]*entries, error), error) {
 	var err error
 	h.late, err = s.lateness(ctx, h.Region, q.Filter)
 	q.Unshared, h.version = true, fmt.Sprintln(h.Next, h.late)
-	return func(starts []time.Time) (all [][]entry, _ error) {
+	return func(starts []time.Time) (all []*entries, _ error) {
 		for _, start := range starts {
 			key := fmt.Sprintf("readings %q %d %d %d %q %q", h.Name, start.UnixNano(), h.Window, h.versionOf(start), q.Kind, q.Dimensions)
 			h.version += key
-			entries, err := query.Remember(ctx, s.engine, key, func() ([]entry, int64, error) {
-				windows, err := s.readWindows(ctx, q, start, h.Window, 1)
-				return windows[0], bytesOf(windows[0]), err
+			own, err := query.Remember(ctx, s.engine, key, func() (*entries, int64, error) {
+				window, err := s.readFleet(ctx, q, start, h.Window)
+				return window, window.bytes(), err
 			})
 			if err != nil {
 				return nil, err
 			}
-			all = append(all, entries)
+			all = append(all, own)
 		}
 		return all, nil
 	}, err
 }
 
-// bytesOf is about the memory of a window's entries. It counts their names, as no other window may share them.
-func bytesOf(entries []entry) int64 {
-	bytes := sizeOf(entries)
-	for _, e := range entries {
-		bytes += int64(len(e.subject.Value().service)) + sizeOf(e.values)
-		for _, v := range e.values {
-			bytes += int64(len(v.cause.Value().Key) + len(v.cause.Value().Value))
+// readFleet is readWindows for one window of all services, and far quicker unless q has a filter.
+func (s *Server) readFleet(ctx context.Context, q query.SumsQuery, start time.Time, length time.Duration) (*entries, error) {
+	if q.Kind != "" || len(q.Dimensions) > 0 || q.MatchName != nil || q.MatchSpan != nil {
+		windows, err := s.readWindows(ctx, q, start, length, 1)
+		return windows[0], err
+	}
+	q.From, q.To = start, start.Add(length)
+	all, outlinesErr := query.Outlines(ctx, s.engine, q.Filter, entryOf)
+	suspects, err := s.suspectPoints(ctx, q)
+	places := make(map[subject]int, len(all))
+	for i := range all {
+		places[all[i].subject.Value()] = i
+	}
+	for _, p := range suspects {
+		i, ok := places[subject{service: p.Service, served: true}]
+		if !ok {
+			i, ok = places[subject{service: p.Service}]
+		}
+		if key, value := sums.SuspectOf(p.Name); ok {
+			all[i].values = append(all[i].values, valueReading{unique.Make(cause{key, value}), float32(p.Spans), float32(p.Failures), float32(p.Count)})
 		}
 	}
-	return bytes
+	return pack(all), cmp.Or(outlinesErr, err)
+}
+
+func entryOf(o *query.Outline) entry {
+	e := entry{subject: unique.Make(subject{service: o.Service, served: o.Served}), reading: readingOf(&tally{Estimate: o.Estimate, refused: o.Refused})}
+	for _, v := range o.Versions {
+		if version := unique.Make(cause{span.DimVersion, v.Version}); len(o.Versions) == 1 {
+			e.alone = version
+		} else {
+			e.values = append(e.values, valueReading{version, float32(v.Spans), float32(v.Failures), float32(v.Count)})
+		}
+	}
+	return e
 }
 
 // readWindows reads n windows in a row.
-func (s *Server) readWindows(ctx context.Context, q query.SumsQuery, from time.Time, length time.Duration, n int) ([][]entry, error) {
+func (s *Server) readWindows(ctx context.Context, q query.SumsQuery, from time.Time, length time.Duration, n int) ([]*entries, error) {
 	q.From, q.To = from, from.Add(time.Duration(n)*length)
 	points, err := s.points(ctx, q)
 	var suspects []point
@@ -299,11 +328,14 @@ func (s *Server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 		c.served = tallies[c] != nil
 		values[c] = values[c].with(cause{key, value}, &p)
 	}
-	windows := make([][]entry, n)
+	windows, packed := make([][]entry, n), make([]*entries, n)
 	for c, t := range tallies {
 		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t), values[c].list, alone[c]})
 	}
-	return windows, err
+	for i := range windows {
+		packed[i] = pack(windows[i])
+	}
+	return packed, err
 }
 
 // track is one subject's readings in one region, or with no region, in all together.
@@ -333,42 +365,43 @@ func (t *track) busiest(from, to time.Time) (rate float64) {
 
 // tracks returns those of the requests that each service serves, and if it is not among those that serve any, of its other spans.
 func (h *history) tracks(serves map[string]bool) map[subject]*track {
-	all, varied := map[subject]*track{}, map[unique.Handle[subject]]bool{}
-	firstVersion := map[unique.Handle[subject]]unique.Handle[cause]{}
-	for _, entries := range h.windows {
-		for _, e := range entries {
-			version, seen := firstVersion[e.subject]
-			if !seen {
-				firstVersion[e.subject] = e.alone
+	type seen struct {
+		*track  // nil if it gets none
+		version unique.Handle[cause]
+		varied  bool
+	}
+	all, subjects := map[subject]*track{}, map[unique.Handle[subject]]*seen{}
+	for _, window := range h.windows {
+		for i, who := range window.subjects {
+			s, alone := subjects[who], window.causes[window.alone[i]]
+			if s == nil {
+				s = &seen{version: alone}
+				if subjects[who] = s; who.Value().served || !serves[who.Value().service] {
+					s.track = h.newTrack(who.Value())
+					all[who.Value()] = s.track
+				}
 			}
-			if e.alone == (unique.Handle[cause]{}) || seen && version != e.alone {
-				varied[e.subject] = true
-			}
+			s.varied = s.varied || alone == (unique.Handle[cause]{}) || alone != s.version
 		}
 	}
-	for i, entries := range h.windows {
-		for _, e := range entries {
-			who := e.subject.Value()
-			if !who.served && serves[who.service] {
-				continue
-			}
-			t := all[who]
-			if t == nil {
-				n, _ := slices.BinarySearchFunc(h.starts, h.Next.Add(-h.late[who.service]), time.Time.Compare)
-				t = &track{region: h.Name, versionOf: h.versionOf, window: h.Window, starts: h.starts[:n], readings: make([]reading, n)}
-				all[who] = t
-			}
-			if i < len(t.readings) {
+	for i, window := range h.windows {
+		for e := range window.all {
+			if t := subjects[e.subject]; t.track != nil && i < len(t.readings) {
 				t.readings[i] = e.reading
 				t.addValues(i, e.values)
 				// Without these samples, a version that has replaced the others would seem to have been removed.
-				if e.alone != (unique.Handle[cause]{}) && varied[e.subject] {
+				if e.alone != (unique.Handle[cause]{}) && t.varied {
 					t.addValues(i, []valueReading{{e.alone, e.count, e.errors, e.received}})
 				}
 			}
 		}
 	}
 	return all
+}
+
+func (h *history) newTrack(who subject) *track {
+	n, _ := slices.BinarySearchFunc(h.starts, h.Next.Add(-h.late[who.service]), time.Time.Compare)
+	return &track{region: h.Name, versionOf: h.versionOf, window: h.Window, starts: h.starts[:n], readings: make([]reading, n)}
 }
 
 // together adds up the windows that all tracks have. Percentiles do not add up, so it has none.

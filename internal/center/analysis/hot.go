@@ -57,11 +57,14 @@ func (s *Server) cores(ctx context.Context, d delivery, q query.ProfileQuery) (f
 	if err != nil || len(d.whole) == 0 {
 		return 0, err
 	}
+	if !p.From.IsZero() {
+		p.From, p.To = d.align(p.From, p.To)
+	}
 	if p.From.After(d.whole[0].From) || p.From.Equal(d.First) {
-		p.From = p.From.Add(d.Window)
+		_, p.From = d.align(p.From, p.From.Add(1))
 	}
 	if p.To.Before(d.whole[len(d.whole)-1].To) {
-		p.To = p.To.Add(-d.Window)
+		p.To, _ = d.align(p.To.Add(-1), p.To)
 	}
 	var cores float64
 	runs := d.whole.within(interval{p.From, p.To})

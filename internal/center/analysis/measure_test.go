@@ -127,7 +127,7 @@ func BenchmarkJudging(b *testing.B) {
 				}
 				entries = append(entries, entry{subject: unique.Make(subject{service: fmt.Sprint(service), served: true}), reading: r})
 			}
-			h.starts, h.windows = append(h.starts, at(minute)), append(h.windows, entries)
+			h.starts, h.windows = append(h.starts, at(minute)), append(h.windows, pack(entries))
 		}
 		histories = append(histories, h)
 	}

@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -106,7 +107,7 @@ func (s *Server) changes(r *http.Request, f query.Filter) (any, error) {
 			return nil, cmp.Or(errs[:]...)
 		}
 	}
-	v, err := s.sharedVerdict(r.Context(), q)
+	v, err := inRounds(r.Context(), s, "changes", f, func(ctx context.Context) (*verdict, error) { return s.sharedVerdict(ctx, q) })
 	if err != nil || f.Service == "" {
 		return v, err
 	}

@@ -3,22 +3,20 @@ package analysis
 import (
 	"context"
 	"maps"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/center/query"
 )
 
-// period is every service's spans in one region and range. Adding that up reads
+// period is every service's counts and rates in one region and range. Adding that up reads
 // whole files, and every open overview asks for the same, so it is cached.
-type period []packed
+type period []counted
 
-// packed is a service's requests served, or its other spans. It keeps their histogram in about a tenth of its memory.
-type packed struct {
+// counted is a service's requests served, or its other spans, without their durations.
+type counted struct {
 	subject
-	tally     // without Durations
-	durations []byte
+	tally
 }
 
 func (s *Server) period(ctx context.Context, d delivery, f query.Filter) (period, error) {
@@ -27,12 +25,9 @@ func (s *Server) period(ctx context.Context, d delivery, f query.Filter) (period
 		return nil, err
 	}
 	return query.Remember(ctx, s.engine, "period "+key, func() (p period, bytes int64, _ error) {
-		all, err := s.fleet(ctx, d, query.SumsQuery{Filter: f, By: query.ByService | query.ByServed, Unshared: true})
-		var durations []byte
+		all, err := s.fleet(ctx, d, query.SumsQuery{Filter: f, By: query.ByService | query.ByServed, CountsOnly: true, Unshared: true})
 		for labels, t := range all {
-			durations, t.Durations = t.Durations.Append(durations[:0]), nil
-			p = append(p, packed{subject{service: labels.Service, served: labels.Kind.Serves()}, *t, slices.Clone(durations)})
-			bytes += int64(len(labels.Service) + len(durations))
+			p, bytes = append(p, counted{subject{service: labels.Service, served: labels.Kind.Serves()}, *t}), bytes+int64(len(labels.Service))
 		}
 		return p, bytes + sizeOf(p), err
 	})

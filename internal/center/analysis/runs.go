@@ -82,15 +82,27 @@ func (all samples) median(of func(sample) float64) float64 {
 }
 
 // samples leaves out the windows before the subject's first, and that one: a new service is no change.
-func (m *measure) samples(t *track) (all samples) {
+func (m *measure) samples(t *track) samples { return t.sampler().append(nil, m) }
+
+// sampler has what the samples of all of a track's measures share.
+type sampler struct {
+	*track
+	first int     // window
+	size  float64 // of a burst
+}
+
+func (t *track) sampler() sampler {
 	first := slices.IndexFunc(t.readings, func(r reading) bool { return r.count > 0 })
 	if first != 0 {
 		first++
 	}
-	size := t.burstSize(first)
-	for i := first; i < len(t.readings); i++ {
+	return sampler{t, first, t.burstSize(first)}
+}
+
+func (t sampler) append(all samples, m *measure) samples {
+	for i := t.first; i < len(t.readings); i++ {
 		if s := m.sample(&t.readings[i]); s.weight > 0 {
-			s.window, s.bursts = i, float64(t.readings[i].received)/size
+			s.window, s.bursts = i, float64(t.readings[i].received)/t.size
 			all = append(all, s)
 		}
 	}
@@ -102,7 +114,7 @@ func (m *measure) samples(t *track) (all samples) {
 func (t *track) burstSize(first int) float64 {
 	const most = 40 // past that, it is more likely the traffic itself that varies
 	const step = 40 // times the median change is one of the traffic itself
-	var changes samples
+	changes := make(samples, 0, len(t.readings))
 	for i := first + 1; i < len(t.readings); i++ {
 		if a, b := float64(t.readings[i-1].received), float64(t.readings[i].received); a+b > 0 {
 			changes = append(changes, sample{value: (a - b) * (a - b) / (a + b), weight: a + b})
@@ -295,8 +307,10 @@ type finding struct {
 
 // findings returns a track's changes.
 func (t *track) findings() (found []finding) {
+	sampler, all := t.sampler(), make(samples, 0, len(t.readings))
 	for i := range measures {
-		found = append(found, measures[i].findings(t)...)
+		all = sampler.append(all[:0], &measures[i])
+		found = append(found, measures[i].findings(t, all)...)
 	}
 	if f, ok := t.failsFromBirth(mostRequests); ok {
 		found = append(found, f)
@@ -306,8 +320,9 @@ func (t *track) findings() (found []finding) {
 
 // findings returns a track's changes in one measure. Runs in a row are the levels of one incident, which lasts from
 // the first to the last. A later level is a finding of its own only if it is clearly worse than the one before.
-func (m *measure) findings(t *track) (found []finding) {
-	all, window := m.samples(t), t.window.Seconds()
+// all is the track's samples, which it does not keep.
+func (m *measure) findings(t *track, all samples) (found []finding) {
+	window := t.window.Seconds()
 	runs, usual := m.runs(all, window, mostRuns)
 	runs = slices.DeleteFunc(runs, func(run samples) bool {
 		_, harm := m.harm(slices.Concat(all[:all.from(usual[0].window)], usual), run, window)

@@ -208,11 +208,20 @@ func (s *Server) series(r *http.Request, f query.Filter) (any, error) {
 	}
 	q := page.sums()
 	q.By, q.Step, q.WithoutLost = query.ByRegion|byRole, g.length, true
-	points, err := s.points(r.Context(), q)
+	c, other := charts{grid: g, Role: r.Form.Get("role"), Regions: []curve{}}, func(p point) bool { return roleOf(p.Labels) != servedSpans }
+	var points []point
+	if served := q; c.Role == "" && q.Kind == "" { // most services serve requests, and those alone are far less to add up
+		served.By, served.Kind = query.ByRegion, query.Served
+		if points, err = s.points(r.Context(), served); len(points) > 0 {
+			c.Role = servedSpans
+		}
+	}
+	if err == nil && len(points) == 0 {
+		points, err = s.points(r.Context(), q)
+	}
 	if err != nil {
 		return nil, err
 	}
-	c, other := charts{grid: g, Role: r.Form.Get("role"), Regions: []curve{}}, func(p point) bool { return roleOf(p.Labels) != servedSpans }
 	if c.Role == "" && slices.ContainsFunc(points, func(p point) bool { return !other(p) }) {
 		c.Role, points = servedSpans, slices.DeleteFunc(points, other)
 	}

@@ -1,17 +1,17 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
 
-	"tracefold/internal/base/codec"
+	"golang.org/x/sync/errgroup"
+
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
-	"tracefold/internal/span/hist"
 )
 
 // row is a line of a table.
@@ -37,11 +37,13 @@ func (s *Server) services(r *http.Request, f query.Filter) (any, error) {
 	if err := api.CheckRange(f); err != nil {
 		return nil, err
 	}
-	version, err := s.engine.Version(r.Context(), f)
-	if err != nil {
-		return nil, err
-	}
-	return shared(r.Context(), s.engine, s.turnsFor(f), "services "+version, func() (any, error) { return s.listServices(r.Context(), f) })
+	return inRounds(r.Context(), s, "services", f, func(ctx context.Context) (any, error) {
+		version, err := s.engine.Version(ctx, f)
+		if err != nil {
+			return nil, err
+		}
+		return shared(ctx, s.engine, s.turnsFor(f), "services "+version, func() (any, error) { return s.listServices(ctx, f) })
+	})
 }
 
 func (s *Server) listServices(ctx context.Context, f query.Filter) (any, error) {
@@ -49,55 +51,64 @@ func (s *Server) listServices(ctx context.Context, f query.Filter) (any, error) 
 	if err != nil {
 		return nil, err
 	}
+	// Rates depend on what each region delivered. Percentiles do not, and one histogram for all regions is far less work.
+	var durations []point
+	var reading errgroup.Group
+	reading.Go(func() (err error) {
+		durations, err = s.points(ctx, query.SumsQuery{Filter: f, By: query.ByService | query.ByServed, Quantiles: api.Quantiles, Unshared: true})
+		return err
+	})
 	periods, err := inEach(ctx, all, func(ctx context.Context, d delivery) (period, error) { return s.period(ctx, d, f) })
-	if err != nil {
+	if err = cmp.Or(err, reading.Wait()); err != nil {
 		return nil, err
 	}
-	parts, lacking := map[string][]*packed{}, lacks{[]string{}, []string{}}
+	totals, lacking := map[subject]*tally{}, lacks{[]string{}, []string{}}
 	for region, p := range periods {
 		lacking.add(all[region], rangeOf(f), len(p) > 0)
 		for i := range p {
-			parts[p[i].service] = append(parts[p[i].service], &p[i])
+			if totals[p[i].subject] == nil {
+				totals[p[i].subject] = new(tally)
+			}
+			totals[p[i].subject].add(&p[i].tally)
 		}
 	}
-	rows, scratch := []row{}, new(hist.Dense)
-	for _, service := range slices.Sorted(maps.Keys(parts)) {
-		key, sum, sampled := rowKey{Name: service, Role: allSpans}, &tally{}, &tally{}
-		if slices.ContainsFunc(parts[service], func(p *packed) bool { return p.served }) {
-			key.Role = servedSpans
+	for _, p := range durations {
+		if t := totals[subject{service: p.Service, served: p.Kind.Serves()}]; t != nil {
+			p.Error, p.Coarsened, p.MayBeLow = max(p.Error, t.Error), p.Coarsened || t.Coarsened, p.MayBeLow || t.MayBeLow
+			t.Estimate = p.Estimate
 		}
-		for _, p := range parts[service] {
-			if p.served != (key.Role == servedSpans) {
-				continue
-			}
-			if t := p.tally; t.Sampled {
-				t.Durations = hist.Read(codec.NewReader(p.durations), nil)
-				sampled.add(&t)
-			} else {
-				sum.add(&t)
-				scratch.AddEncoded(p.durations) // period wrote it
-			}
-		}
-		sum.Durations = scratch.Take(nil)
-		sum.add(sampled)
-		rows = append(rows, row{rowKey: key, stats: sum.stats()})
 	}
-	earlier, err := s.earlierServices(ctx, f)
-	earlier = slices.DeleteFunc(earlier, func(service string) bool { return parts[service] != nil })
+	rows := []row{}
+	for who, t := range totals {
+		if who.served {
+			rows = append(rows, row{rowKey: rowKey{Name: who.service, Role: servedSpans}, stats: t.stats()})
+		} else if totals[subject{service: who.service, served: true}] == nil {
+			rows = append(rows, row{rowKey: rowKey{Name: who.service, Role: allSpans}, stats: t.stats()})
+		}
+	}
+	slices.SortFunc(rows, func(a, b row) int { return cmp.Compare(a.Name, b.Name) })
+	earlier, err := s.earlierServices(ctx, f, func(service string) bool {
+		return totals[subject{service: service}] != nil || totals[subject{service: service, served: true}] != nil
+	})
 	return map[string]any{"rows": rows, "earlier": list(earlier), "without": lacking.Without, "short": lacking.Short}, err
 }
 
-// earlierServices returns those with spans in the day before a range. One that has stopped, or whose region is cut off, is still worth opening.
-func (s *Server) earlierServices(ctx context.Context, f query.Filter) (names []string, _ error) {
-	hour := ledger.Floor(f.From, time.Hour) // the engine keeps the answer for whole hours while the range moves on
-	for _, i := range (intervals{}).and(hour.Add(-leastReach), hour).and(hour, f.From) {
-		answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: i.in(query.Filter{Regions: f.Regions, Service: f.Service}), By: query.ByService, CountsOnly: true})
-		if err != nil {
-			return nil, err
-		}
-		for _, series := range answer.Series {
-			names = append(names, series.Service)
-		}
+// earlierServices returns those with spans in the day before a range, but for some that are known. One that has stopped, or whose region is cut off, is still worth opening.
+func (s *Server) earlierServices(ctx context.Context, f query.Filter, known func(service string) bool) (names []string, _ error) {
+	before := query.Filter{Regions: f.Regions, Service: f.Service, From: ledger.Floor(f.From, time.Hour).Add(-leastReach), To: f.From}
+	listed, err := s.engine.Services(ctx, before) // which reads no rows, and so may have a few too many
+	if listed = slices.DeleteFunc(listed, known); err != nil || len(listed) == 0 {
+		return nil, err
 	}
-	return slices.Compact(slices.Sorted(slices.Values(names))), nil
+	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: before, By: query.ByService, CountsOnly: true, MatchService: func(service string) bool {
+		_, ok := slices.BinarySearch(listed, service)
+		return ok
+	}})
+	if err != nil {
+		return nil, err
+	}
+	for _, series := range answer.Series {
+		names = append(names, series.Service)
+	}
+	return names, nil
 }

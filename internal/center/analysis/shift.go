@@ -51,12 +51,18 @@ func (z sigmas) shareBounds(share, n float64) (lo, hi float64) {
 
 // percentileBounds returns between which durations a percentile lies. It is not ok with too few spans to tell.
 func (z sigmas) percentileBounds(t *tally, q float64) (lo, hi int64, ok bool) {
+	least, most, ok := z.rankBounds(t, q)
+	return t.Durations.Quantile(least), t.Durations.Quantile(most), ok
+}
+
+// rankBounds is percentileBounds as quantiles.
+func (z sigmas) rankBounds(t *tally, q float64) (least, most float64, ok bool) {
 	// The mix of quick and slow requests drifts, however many there are, and between two modes a percentile then leaps.
 	// That drift is no matter of chance, so it is as wide for every z, and a table shows what a change does.
 	const mostBeyond = 300
 	n := min(float64(t.Count), mostBeyond/(1-q)*float64(z*z/(windowSigmas*windowSigmas)))
-	least, most := z.shareBounds(q, max(n, 1))
-	return t.Durations.Quantile(least), t.Durations.Quantile(most), (1-most)*n >= 1 && len(t.Durations) > 0
+	least, most = z.shareBounds(q, max(n, 1))
+	return least, most, (1-most)*n >= 1 && len(t.Durations) > 0
 }
 
 // shifts returns what differs, either way, by more than chance and by enough to matter.

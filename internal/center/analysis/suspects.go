@@ -59,7 +59,7 @@ func (all valueReadings) with(c cause, p *point) valueReadings {
 func (s *Server) suspectPoints(ctx context.Context, q query.SumsQuery) ([]point, error) {
 	return s.points(ctx, query.SumsQuery{
 		Filter: query.Filter{From: q.From, To: q.To, Regions: q.Regions, Service: q.Service},
-		Table:  sums.Suspects, By: query.ByService | query.ByName, Step: q.Step, CountsOnly: true, Unshared: q.Unshared,
+		Table:  sums.Suspects, By: query.ByService | query.ByName, Step: q.Step, CountsOnly: true, Unmarked: true, Unshared: q.Unshared,
 	})
 }
 
@@ -133,15 +133,16 @@ func compareLeads(a, b lead) int {
 
 // blameValues returns the findings of the subjects' versions and suspects.
 func (s *Server) blameValues(ctx context.Context, q selection, subjects map[subject][]*track) (map[subject][]finding, error) {
-	found := map[subject][]finding{}
-	var leads []lead
-	reckon(q.Filter, func() {
-		for who, tracks := range subjects {
-			if slices.ContainsFunc(tracks, func(t *track) bool { return len(t.values) > 0 }) {
-				found[who], leads = blameVersions(tracks), append(leads, leadsOf(who, tracks)...)
-			}
-		}
+	subjects = maps.Clone(subjects)
+	maps.DeleteFunc(subjects, func(_ subject, tracks []*track) bool {
+		return !slices.ContainsFunc(tracks, func(t *track) bool { return len(t.values) > 0 })
 	})
+	found, versionsErr := forSubjects(ctx, s.engine, subjects, func(_ subject, tracks []*track) []finding { return blameVersions(tracks) })
+	bySubject, err := forSubjects(ctx, s.engine, subjects, leadsOf)
+	if err = cmp.Or(versionsErr, err); err != nil {
+		return nil, err
+	}
+	leads := slices.Concat(slices.Collect(maps.Values(bySubject))...)
 	slices.SortFunc(leads, compareLeads)
 	for _, l := range first(leads, maxFleetSuspects) {
 		f, ok, err := s.follow(ctx, q.of(l.who), l.cause, subjects[l.who])

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 )
 
@@ -39,6 +40,7 @@ type trees struct {
 	OmittedServices   int `json:"omitted_services,omitempty"`
 	OmittedOperations int `json:"omitted_operations,omitempty"`
 	OmittedEntries    int `json:"omitted_entries,omitempty"`
+	countedOnly
 }
 
 // census says what the figures rest on.
@@ -153,6 +155,10 @@ func (s *Server) compareTrees(ctx context.Context, t *trees, q query.ShapeQuery,
 				return err
 			}
 		}
+	}
+	t.CountedOnly = lackingTraces(both.now.Incomplete, both.before.Incomplete)
+	if slices.ContainsFunc(t.CountedOnly, func(m mark.Mark) bool { return m.Reason.Code == mark.OtherCounted }) {
+		both.now.cut, both.before.cut = true, true
 	}
 	if t.Now = censusOf(both.now.Shapes); base != nil {
 		if t.Late, err = s.findCuts(ctx, both, q.Filter, was.Filter); err != nil {

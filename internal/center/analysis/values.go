@@ -153,7 +153,7 @@ func (s *Server) values(r *http.Request, f query.Filter) (any, error) {
 			return rowKey{Name: l.Dimensions.Value(key)}
 		}}
 	} else {
-		s = s.ofModels()
+		s = s.ofValues(f, other.operation, slices.Contains(dimensions, key))
 	}
 	if v.table, err = s.table(ctx, by, *cmp.Or(focus, &f), base); err != nil {
 		return nil, err

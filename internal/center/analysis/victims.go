@@ -3,7 +3,9 @@ package analysis
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -25,15 +27,26 @@ const (
 type callGraph struct {
 	callees map[string][]string
 	reached map[string]map[string]bool // as far as asked for
-	failed  map[string]float64         // in a graph of failing calls, how many a second each service is sent
+	// Every change is compared with every other, and each may be in all regions. So leads keeps each one's services, and all that they reach.
+	places map[*change][]string
+	led    map[*change]map[string]bool
+	failed map[string]float64 // in a graph of failing calls, how many a second each service is sent
 }
 
 // reaches reports whether one service calls another, directly or through others.
 func (g *callGraph) reaches(from, to string) bool {
-	if g == nil || g.reached[from] != nil {
-		return g != nil && g.reached[from][to]
+	if g != nil && g.reached[from] == nil {
+		g.reached[from] = g.within([]string{from})
 	}
-	seen, level := map[string]bool{from: true}, []string{from}
+	return g != nil && g.reached[from][to]
+}
+
+// within returns some services, and all that they call through at most maxHops calls.
+func (g *callGraph) within(level []string) map[string]bool {
+	seen := map[string]bool{}
+	for _, service := range level {
+		seen[service] = true
+	}
 	for range maxHops {
 		var next []string
 		for _, caller := range level {
@@ -45,13 +58,12 @@ func (g *callGraph) reaches(from, to string) bool {
 		}
 		level = next
 	}
-	g.reached[from] = seen
-	return seen[to]
+	return seen
 }
 
 func lastMinuteOfCalls(i interval, regions []string) query.SumsQuery {
 	f := interval{clock.Later(i.From, i.To.Add(-time.Minute)), i.To}.in(query.Filter{Regions: regions})
-	return query.SumsQuery{Filter: f, Table: sums.Calls, By: query.ByService | query.ByName, CountsOnly: true}
+	return query.SumsQuery{Filter: f, Table: sums.Calls, By: query.ByService | query.ByName, CountsOnly: true, Unmarked: true}
 }
 
 // lastCalls returns those of the last minute of a range, in some regions, by caller and callee.
@@ -69,42 +81,79 @@ func (s *Server) lastCalls(ctx context.Context, i interval, regions []string) (_
 }
 
 func newCallGraph() *callGraph {
-	return &callGraph{map[string][]string{}, map[string]map[string]bool{}, map[string]float64{}}
+	return &callGraph{
+		callees: map[string][]string{}, reached: map[string]map[string]bool{}, failed: map[string]float64{},
+		places: map[*change][]string{}, led: map[*change]map[string]bool{},
+	}
 }
 
 // usualCalls returns the calls at the end of a change's baseline, in one of its regions.
 func (s *Server) usualCalls(ctx context.Context, c *change) (*callGraph, error) {
-	usual, _, err := s.lastCalls(ctx, c.Base, first(c.Regions, 1))
-	g := newCallGraph()
-	for call := range usual {
-		g.callees[call[0]] = append(g.callees[call[0]], call[1])
-	}
-	return g, err
+	return s.rememberedCalls(ctx, lastMinuteOfCalls(c.Base, first(c.Regions, 1)), func(call *query.Series) (string, string) { return call.Service, call.Name })
 }
 
 // callsAcross returns the calls at the end of a change's baseline in all regions, with the region of each end.
 func (s *Server) callsAcross(ctx context.Context, c *change) (*callGraph, error) {
 	q := lastMinuteOfCalls(c.Base, nil)
 	q.By, q.ByDimensions = q.By|query.ByRegion, []string{sums.CallerRegion}
-	answer, err := s.engine.Sums(ctx, q)
+	return s.rememberedCalls(ctx, q, func(call *query.Series) (string, string) {
+		return located(call.Service, call.Dimensions.Value(sums.CallerRegion)), located(call.Name, call.Region)
+	})
+}
+
+// rememberedCalls returns the graph of a query's calls. The overview needs it again after every delivery, for as long as a change lasts.
+func (s *Server) rememberedCalls(ctx context.Context, q query.SumsQuery, ends func(*query.Series) (caller, callee string)) (*callGraph, error) {
+	const nameBytes, callBytes = 128, 24
+	g := newCallGraph()
+	version, err := s.engine.Version(ctx, q.Filter)
 	if err != nil {
 		return nil, err
 	}
-	g := newCallGraph()
-	for _, call := range answer.Series {
-		caller := located(call.Service, call.Dimensions.Value(sums.CallerRegion))
-		g.callees[caller] = append(g.callees[caller], located(call.Name, call.Region))
-	}
-	return g, nil
+	q.Unshared = true
+	g.callees, err = query.Remember(ctx, s.engine, fmt.Sprintf("callees %q %q", q.ByDimensions, version), func() (map[string][]string, int64, error) {
+		answer, err := s.engine.Sums(ctx, q)
+		if err != nil {
+			return nil, 0, err
+		}
+		callees, names := map[string][]string{}, map[string]string{}
+		shared := func(name string) string {
+			if _, ok := names[name]; !ok {
+				names[name] = strings.Clone(name)
+			}
+			return names[name]
+		}
+		for _, call := range answer.Series {
+			caller, callee := ends(call)
+			caller = shared(caller)
+			callees[caller] = append(callees[caller], shared(callee))
+		}
+		return callees, int64(nameBytes*len(names) + callBytes*len(answer.Series)), nil
+	})
+	return g, err
 }
 
 func located(service, region string) string { return region + "\x00" + service }
 
 // leads reports whether calls lead from one change's service, in one of its regions, to another's in one of that one's.
 func (g *callGraph) leads(from, to *change) bool {
-	return slices.ContainsFunc(from.Regions, func(here string) bool {
-		return slices.ContainsFunc(to.Regions, func(there string) bool { return g.reaches(located(from.Service, here), located(to.Service, there)) })
-	})
+	if g == nil {
+		return false
+	}
+	if g.led[from] == nil {
+		g.led[from] = g.within(g.placesOf(from))
+	}
+	led := g.led[from]
+	return slices.ContainsFunc(g.placesOf(to), func(there string) bool { return led[there] })
+}
+
+// placesOf returns a change's service in each of its regions.
+func (g *callGraph) placesOf(c *change) []string {
+	if g.places[c] == nil {
+		for _, region := range c.Regions {
+			g.places[c] = append(g.places[c], located(c.Service, region))
+		}
+	}
+	return g.places[c]
 }
 
 // failingCalls returns the calls that fail more than usual just after a change began. A call to a dead service counts in its caller's region.

@@ -106,10 +106,33 @@ func (s *Server) windows(r *http.Request, f query.Filter) (any, error) {
 		}
 		strips[len(strips)-1].add(w, step, c.reasons[w.Region])
 	}
+	widened, err := s.widening(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
 	// A page judges these windows by how fresh the regions were with them, however long it then stays open.
 	return map[string]any{
 		"strips": list(strips), "calls": list(calls), "bad_clocks": list(coverage.BadClocks), "now": s.engine.Now(), "regions": list(regions),
+		"widened": widened,
 	}, nil
+}
+
+// widenedTo names the steps to which a range is widened, if it is so old that it cuts some.
+type widenedTo struct {
+	Sums    string `json:"sums,omitempty"`
+	Details string `json:"details,omitempty"` // profiles and counts by value
+}
+
+func (s *Server) widening(ctx context.Context, f query.Filter) (w widenedTo, _ error) {
+	ofSums, sumsErr := s.engine.Coverage(ctx, f)
+	ofDetails, err := s.engine.DetailCoverage(ctx, f)
+	if len(ofSums.Notes) > 0 {
+		w.Sums = ofSums.Notes[0].Reason.Detail
+	}
+	if len(ofDetails.Notes) > 0 {
+		w.Details = ofDetails.Notes[0].Reason.Detail
+	}
+	return w, cmp.Or(sumsErr, err)
 }
 
 // lackingCalls returns the runs in which a service's calls may lack some, beyond what its own spans lack.

@@ -160,7 +160,8 @@ type server struct{ *query.Engine }
 func (s server) regions(r *http.Request, f query.Filter) (any, error) {
 	regions, err := s.Regions(r.Context())
 	regions = slices.DeleteFunc(regions, func(r query.Region) bool { return len(f.Regions) > 0 && !slices.Contains(f.Regions, r.Name) })
-	return map[string]any{"regions": regions, "short_files": s.ShortFiles()}, err
+	u := s.Upgrade()
+	return map[string]any{"regions": regions, "short_files": s.ShortFiles(), "version": u.Version, "upgrade": u.Unfinished()}, err
 }
 
 func (s server) windows(r *http.Request, f query.Filter) (any, error) {

@@ -30,14 +30,14 @@ type Doubt struct {
 	Reason string    `json:"reason"`
 }
 
-// addExact gives the rows of an answer to q their exact counts and their doubts, and adds the rows that have only those.
-func (s server) addExact(ctx context.Context, q query.SumsQuery, answer *Edges) error {
-	exact := q
-	exact.By, exact.Exact = q.By|query.ByStatus|query.ByNested, []span.Status{sums.Sent, sums.Received, sums.Polled}
-	ends, coverage, err := s.totals(ctx, exact)
-	if err != nil {
-		return err
-	}
+// exactOf returns the query for the exact counts of q's edges.
+func exactOf(q query.SumsQuery) query.SumsQuery {
+	q.By, q.Exact = q.By|query.ByStatus|query.ByNested, []span.Status{sums.Sent, sums.Received, sums.Polled}
+	return q
+}
+
+// addExact gives the rows of an answer to q those exact counts and their doubts, and adds the rows that have only those.
+func (s server) addExact(ctx context.Context, q query.SumsQuery, ends []total, coverage query.Coverage, answer *Edges) error {
 	answer.WithoutExact = slices.DeleteFunc(coverage.Incomplete, func(r ledger.Range) bool { return !query.LacksExactCounts(r) })
 	lacks := map[string]bool{}
 	for _, r := range answer.WithoutExact {

@@ -30,6 +30,32 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /tracefold/v1/bucket:
+    get:
+      operationId: getBucket
+      description: Says how copying history to the center's bucket goes.
+      x-role: viewer
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/BucketAnswer"}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /tracefold/v1/receivers:
+    get:
+      operationId: getReceivers
+      description: Says how sending goes to each receiver of series or alerts that this node is configured with.
+      x-role: viewer
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Receivers"}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /tracefold/v1/windows:
     get:
       operationId: getWindows
@@ -86,6 +112,45 @@ paths:
           description: The answer.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Timeline"}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /tracefold/v1/costs/model:
+    get:
+      operationId: getModelCosts
+      description: Divides the bytes of each region's last model in the range among its services and their attribute keys.
+      x-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/service"
+        - {name: limit, in: query, schema: {type: integer}, description: "How many services to list for each region. The default is 20, and the most is 100."}
+        - {name: sort, in: query, schema: {type: string, enum: [attributes, trees, names, profiles]}, description: Lists the services that have most bytes in this part. The default is by all their bytes.}
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ModelCosts"}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /tracefold/v1/costs/intake:
+    get:
+      operationId: getIntakeCosts
+      description: Divides the bytes of the spans that each region took among its services and their attribute keys. It covers the range's last ten minutes at most, and without `from` its last minute.
+      x-role: investigator
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/region"
+        - $ref: "#/components/parameters/service"
+        - {name: limit, in: query, schema: {type: integer}, description: "How many services to list for each region. The default is 20, and the most is 100."}
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/IntakeCosts"}}
         "401": {$ref: "#/components/responses/Unauthorized"}
         default: {$ref: "#/components/responses/Failure"}
 
@@ -537,6 +602,7 @@ components:
       properties:
         gaps: {type: array, items: {$ref: "#/components/schemas/Mark"}, description: "Windows that add nothing to the answer, which does not mean that they had no traffic."}
         incomplete: {type: array, items: {$ref: "#/components/schemas/Mark"}, description: Windows that may lack some data.}
+        notes: {type: array, items: {$ref: "#/components/schemas/Mark"}, description: Windows that only need explaining.}
         bad_clocks: {type: array, items: {$ref: "#/components/schemas/BadClock"}}
 
     Regions:
@@ -545,6 +611,8 @@ components:
       properties:
         regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
         short_files: {type: integer, description: How many of the center's stored files lack a copy.}
+        version: {type: integer, description: The center's group version.}
+        upgrade: {type: string, description: "What is left of the center's upgrade, or nothing."}
 
     Region:
       type: object
@@ -556,9 +624,50 @@ components:
         first: {type: string, format: date-time, description: "Every window from `first` and before `next` is applied, lost or expired."}
         next: {type: string, format: date-time}
         sums_from: {type: string, format: date-time, description: Earlier windows are expired.}
-        models_from: {type: string, format: date-time, description: "Earlier windows have no traces, attribute values or profiles."}
+        models_from: {type: string, format: date-time, description: Earlier windows have no traces.}
+        details_from: {type: string, format: date-time, description: Earlier windows have no profiles or counts by value.}
+        compacted_until: {type: string, format: date-time, description: Earlier windows are kept only in blocks of history.}
         conflicts: {type: array, items: {type: string, format: date-time}, description: Windows that got a second model.}
         heartbeat: {allOf: [{$ref: "#/components/schemas/Heartbeat"}], nullable: true, description: Null if the region never reported.}
+
+    BucketAnswer:
+      type: object
+      required: [bucket]
+      properties:
+        bucket: {allOf: [{$ref: "#/components/schemas/BucketStatus"}], nullable: true, description: Null if the center has none.}
+
+    BucketStatus:
+      type: object
+      required: [url, node, late]
+      properties:
+        url: {type: string}
+        node: {type: string, description: "The center node that copies, or empty if none has yet."}
+        started: {type: string, format: date-time, description: When a node first tried.}
+        copied_at: {type: string, format: date-time, description: The bucket has all that the center had at this time.}
+        late: {type: boolean, description: Several more copies should have been completed by now.}
+        error: {type: string, description: Why copying fails now.}
+        failing_since: {type: string, format: date-time}
+
+    Receivers:
+      type: object
+      required: [receivers]
+      properties:
+        receivers: {type: array, items: {$ref: "#/components/schemas/Receiver"}}
+
+    Receiver:
+      type: object
+      required: [kind, url, node]
+      properties:
+        kind: {type: string, description: "`remote_write` or `alertmanager`."}
+        url: {type: string, description: Without its query.}
+        node: {type: string, description: "The center node that sends, or empty if none has reported on this receiver yet."}
+        error: {type: string, description: Why sending fails now.}
+        failing_since: {type: string, format: date-time}
+        sent_until: {type: object, additionalProperties: {type: string, format: date-time}, description: "For each region, the end of the last window whose series were sent."}
+        refusal: {type: string, description: "Why the receiver turned samples down for good, if it did in the last hour."}
+        refused_at: {type: string, format: date-time}
+        unknown_labels: {type: array, items: {type: string}, description: The chosen labels that no dimension has.}
+        firing: {type: integer, description: How many alerts fire.}
 
     Heartbeat:
       type: object
@@ -593,6 +702,7 @@ components:
         confirmed: {type: string, format: date-time, description: The last window that a center confirmed.}
         restored: {type: string, format: date-time, description: When the region last started from copies of its data.}
         since: {type: string, format: date-time, description: The first window that any center listed.}
+        version: {type: integer, description: The region's group version. Its windows wait while that is above the center's.}
         drop_keys: {type: array, items: {type: string}}
         size: {type: integer, description: How many edges the region is meant to have.}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}, nullable: true}
@@ -620,9 +730,13 @@ components:
         copies: {type: integer, description: How many an acknowledgement waits for.}
         load: {$ref: "#/components/schemas/Load"}
         pushback: {type: string, description: Why the region refuses data.}
+        counted_only: {type: number, description: "The share of its traces that it only counts, as it is overloaded."}
         segments_in_doubt: {type: integer, description: Files of the log that a model has gone without.}
+        doubts: {type: array, items: {type: string}, description: "Up to ten of those, each with what it waits for."}
         short_files: {type: integer, description: Stored files that lack a copy.}
         stalled: {type: string, description: Why the region makes no progress.}
+        upgrade: {type: string, description: What is left of its upgrade.}
+        spared: {type: object, additionalProperties: {type: string}, description: "Why, by the name of each edge that is spared for being slow."}
         spool_seconds_left: {type: integer, format: int64, description: How long the spool could go on filling.}
         real_traces: {$ref: "#/components/schemas/RingStatus"}
 
@@ -672,6 +786,7 @@ components:
         incomplete: {type: array, items: {type: string}, description: The reasons for which it may lack data.}
         coarsened: {type: boolean}
         coarsened_services: {type: array, items: {$ref: "#/components/schemas/Coarsened"}}
+        counted_only: {type: integer, format: int64, description: "How many of its spans were only counted, as the region was overloaded. They are in no tree, call or attribute value."}
         spans: {type: integer, format: int64, description: Those that ended in the window. Late spans make it grow.}
         model_bytes: {type: integer, format: int64, description: What its model took on the link.}
         applied_at: {type: string, format: date-time, nullable: true}
@@ -687,6 +802,7 @@ components:
         service: {type: string}
         gave_up: {type: array, items: {type: string}}
         error: {type: number, description: The bound on the relative error of its percentiles.}
+        counted_only: {type: integer, format: int64, description: "How many of its spans were only counted, if it gave up whole traces."}
 
     Spans:
       description: The figures of a set of spans.
@@ -744,6 +860,79 @@ components:
         count: {type: integer, format: int64}
         errors: {type: integer, format: int64}
         no_detail: {type: boolean, description: "The row is a whole window, because an earlier release kept no finer time."}
+
+    ModelCosts:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Coverage"}]
+      required: [regions]
+      properties:
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionModelCosts"}}
+
+    RegionModelCosts:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Costs"}]
+      required: [region, link_bytes]
+      properties:
+        region: {type: string}
+        start: {type: string, format: date-time, description: The start of the model's window.}
+        end: {type: string, format: date-time}
+        link_bytes: {type: integer, format: int64, description: "What crossed the link. `bytes` is the whole file, with the names and symbols that the center already had."}
+        unknown: {type: string, description: "Why there are no figures, if there are none."}
+
+    IntakeCosts:
+      type: object
+      required: [from, to, regions]
+      properties:
+        from: {type: string, format: date-time, description: The figures are of the requests that arrived from then on.}
+        to: {type: string, format: date-time}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionIntakeCosts"}}
+
+    RegionIntakeCosts:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Costs"}]
+      required: [region, requests, requests_read, gaps]
+      properties:
+        region: {type: string}
+        requests: {type: integer, format: int64}
+        requests_read: {type: integer, format: int64, description: "Unless this equals `requests`, all figures are estimates from a random sample."}
+        gaps: {type: array, items: {$ref: "#/components/schemas/SearchGap"}, description: The times of which requests may be missing.}
+        unknown: {type: string, description: "Why there are no figures, if there are none."}
+
+    Costs:
+      type: object
+      required: [bytes, services, other_services, other_bytes]
+      properties:
+        bytes: {type: integer, format: int64, description: "The sum of the services' bytes and `other_bytes`."}
+        services: {type: array, items: {$ref: "#/components/schemas/ServiceCost"}, description: "The largest first, after any that gave something up."}
+        other_services: {type: integer, description: How many services are not listed.}
+        other_bytes: {type: integer, format: int64}
+
+    ServiceCost:
+      type: object
+      required: [service, bytes, keys]
+      properties:
+        service: {type: string}
+        bytes: {type: integer, format: int64}
+        parts: {$ref: "#/components/schemas/CostParts"}
+        gave_up: {type: array, items: {type: string}, description: What the model lacks of it. It would have taken more bytes.}
+        keys: {type: array, items: {$ref: "#/components/schemas/KeyCost"}, description: Its five largest.}
+
+    CostParts:
+      description: What a service's bytes in a model hold.
+      type: object
+      required: [names, trees, attributes, profiles]
+      properties:
+        names: {type: integer, format: int64}
+        trees: {type: integer, format: int64}
+        attributes: {type: integer, format: int64}
+        profiles: {type: integer, format: int64}
+
+    KeyCost:
+      type: object
+      required: [key, bytes]
+      properties:
+        key: {type: string, description: "An attribute's key, or a family of keys such as `cart.item.{id}` or `http.request.header.*`."}
+        bytes: {type: integer, format: int64}
 
     Dimensions:
       type: object
@@ -894,6 +1083,12 @@ components:
         slow: {type: array, items: {$ref: "#/components/schemas/Cause"}, description: Likewise.}
         models: {type: integer, description: How many models the range has.}
         read: {type: integer, description: How many of them were read.}
+        counted_only: {$ref: "#/components/schemas/CountedOnly"}
+
+    CountedOnly:
+      description: The windows of either range in which an overloaded region only counted some traces, which the figures lack.
+      type: array
+      items: {$ref: "#/components/schemas/Mark"}
 
     Cause:
       description: A value that failing or slow spans have more often than their operations explain.
@@ -938,6 +1133,7 @@ components:
         compared: {type: boolean, description: "A baseline was given, and has data."}
         without: {type: array, items: {type: string}, description: The regions of which no figure has anything.}
         short: {type: array, items: {type: string}, description: The regions whose windows are all incomplete.}
+        counted_only: {$ref: "#/components/schemas/CountedOnly"}
 
     Row:
       type: object
@@ -977,6 +1173,7 @@ components:
         omitted_services: {type: integer, description: How many totals of services `spots` leaves out.}
         omitted_operations: {type: integer, description: How many operations it leaves out.}
         omitted_entries: {type: integer, description: How many paths at the top `paths` leaves out.}
+        counted_only: {$ref: "#/components/schemas/CountedOnly"}
         without: {type: array, items: {type: string}, description: The regions of which no figure has anything.}
 
     Census:
@@ -1064,7 +1261,7 @@ components:
         operation: {type: string, description: "The one that was asked for, unless the service's samples name none."}
         operations: {type: array, items: {type: string}}
         without: {type: array, items: {type: string}, description: The regions of which no figure has anything.}
-        caveats: {type: array, items: {type: string}, description: What the profile of an operation lacks.}
+        caveats: {type: array, items: {type: string}, description: What the profile lacks.}
         coarsened: {type: boolean, description: "Some windows gave up stacks or names, so functions or versions may be missing."}
         deeper: {type: boolean, description: Some stacks were cut at 500 frames.}
 

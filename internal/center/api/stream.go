@@ -52,6 +52,9 @@ func Warnings(c query.Coverage) (lines []string) {
 	if more := len(runs) - maxWarnings; more > 0 {
 		lines = append(lines, fmt.Sprintf("and %d more runs of windows; see /tracefold/v1/windows", more))
 	}
+	for _, r := range c.Notes[:min(len(c.Notes), maxWarnings)] {
+		lines = append(lines, Printable(fmt.Sprintf("in %.80s from %s to %s, %s", r.Region, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339), r.Reason)))
+	}
 	for clocks := c.BadClocks; len(clocks) > 0; {
 		n := 1
 		for n < len(clocks) && clocks[n].Region == clocks[0].Region {

@@ -28,6 +28,9 @@ type Spans struct {
 	Estimate *Spans `json:"estimate,omitempty"`
 }
 
+// Quantiles is those that SpansOf reads.
+var Quantiles = []float64{0.5, 0.99}
+
 // SpansOf sums up v.
 func SpansOf(v *sums.Value) Spans {
 	s := Spans{Count: v.Count, Errors: v.Errors, P50: v.Durations.Quantile(0.5), P99: v.Durations.Quantile(0.99), MayBeLow: v.MayBeLow}
@@ -45,28 +48,20 @@ type total struct {
 
 // totals answers a query without steps, with estimates where they differ.
 func (s server) totals(ctx context.Context, q query.SumsQuery) ([]total, query.Coverage, error) {
-	exact, err := s.Sums(ctx, q)
+	q.Estimated, q.Quantiles = true, Quantiles
+	answer, err := s.Sums(ctx, q)
 	if err != nil {
 		return nil, query.Coverage{}, err
 	}
-	totals, sampled := make([]total, len(exact.Series)), map[query.Labels]*total{}
-	for i, series := range exact.Series {
-		if totals[i] = (total{series.Labels, SpansOf(&series.Points[0].Value)}); series.Points[0].Sampled {
-			sampled[series.Labels] = &totals[i]
+	totals := make([]total, len(answer.Series))
+	for i, series := range answer.Series {
+		p := &series.Points[0]
+		if totals[i] = (total{series.Labels, SpansOf(&p.Value)}); p.Sampled {
+			e := p.Estimate()
+			totals[i].Estimate = new(SpansOf(e.Rounded()))
 		}
 	}
-	if len(sampled) > 0 {
-		estimates, err := s.Estimates(ctx, q)
-		if err != nil {
-			return nil, query.Coverage{}, err
-		}
-		for _, e := range estimates {
-			if t := sampled[e.Labels]; t != nil {
-				t.Estimate = new(SpansOf(e.Rounded()))
-			}
-		}
-	}
-	return totals, exact.Coverage, nil
+	return totals, answer.Coverage, nil
 }
 
 // Group is a row's values of the dimensions that were asked for with by.
@@ -202,9 +197,19 @@ func (s server) edges(r *http.Request, f query.Filter) (any, error) {
 	byOrigin, sentBy, answeredBy := q, q, q
 	byOrigin.ByDimensions = append(slices.Clone(q.ByDimensions), sums.CallerRegion)
 	sentBy.ByDimensions, sentBy.Regions, sentBy.CallerSide, answeredBy.CalleeSide = byOrigin.ByDimensions, nil, true, true
-	calls, coverage, callsErr := s.totals(r.Context(), byOrigin)
-	sent, _, sentErr := s.totals(r.Context(), sentBy)
-	answered, _, answeredErr := s.totals(r.Context(), answeredBy)
+	// The exact counts take the longest, so a request that is too large fails at its first read.
+	var totals [4][]total
+	var coverages [len(totals)]query.Coverage
+	for i, part := range [...]query.SumsQuery{exactOf(q), byOrigin, sentBy, answeredBy} {
+		if f.Service == "" {
+			part.ReadsLeft = len(totals) - i
+		}
+		var err error
+		if totals[i], coverages[i], err = s.totals(r.Context(), part); err != nil {
+			return nil, err
+		}
+	}
+	ends, calls, sent, answered := totals[0], totals[1], totals[2], totals[3]
 	clients, servers := map[query.Labels]*Spans{}, map[query.Labels]Spans{}
 	for i, t := range sent {
 		t.Region = ""
@@ -227,11 +232,8 @@ func (s server) edges(r *http.Request, f query.Filter) (any, error) {
 		e.Calls, e.Failed, e.Coarsened = e.Calls+t.Count, e.Failed+t.Errors, e.Coarsened || t.Coarsened
 		e.CallerRegions[t.Dimensions.Value(sums.CallerRegion)] = Origin{t.Spans, clients[t.Labels]}
 	}
-	if err := cmp.Or(callsErr, sentErr, answeredErr); err != nil {
-		return nil, err
-	}
-	answer := Edges{Edges: rows, Coverage: coverage}
-	err := s.addExact(r.Context(), q, &answer)
+	answer := Edges{Edges: rows, Coverage: coverages[1]}
+	err := s.addExact(r.Context(), q, ends, coverages[0], &answer)
 	return answer, err
 }
 

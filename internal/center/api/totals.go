@@ -5,9 +5,9 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stacks"
 )
 
@@ -29,20 +29,16 @@ type ProfileTotals struct {
 
 func (s server) profiles(r *http.Request, f query.Filter) (any, error) {
 	type totals map[[3]string]ProfileTotal
-	sum, coverage, err := query.Models(r.Context(), s.Engine, f, func() totals { return totals{} }, func(sum totals, m query.Model) error {
-		return m.ProfileTotals(f.Service, func(service string, window time.Time, s *stacks.Series) {
-			if k := [3]string{m.Region, service, s.Type}; m.Keep(window) {
-				t := sum[k]
-				sum[k] = ProfileTotal{
-					Region:   m.Region,
-					Service:  service,
-					Type:     s.Type,
-					Profiles: t.Profiles + s.Profiles,
-					Samples:  stacks.Plus(t.Samples, s.Samples),
-					Nanos:    stacks.Plus(t.Nanos, s.Time()),
-				}
-			}
-		})
+	sum, coverage, err := query.EachProfile(r.Context(), s.Engine, query.ProfileScan{Filter: f}, func() totals { return totals{} }, func(sum totals, region string, s sums.Profile) {
+		k := [3]string{region, s.Service, s.Type}
+		sum[k] = ProfileTotal{
+			Region:   region,
+			Service:  s.Service,
+			Type:     s.Type,
+			Profiles: sum[k].Profiles + s.Profiles,
+			Samples:  stacks.Plus(sum[k].Samples, s.Samples),
+			Nanos:    stacks.Plus(sum[k].Nanos, s.Time()),
+		}
 	})
 	rows := slices.AppendSeq([]ProfileTotal{}, maps.Values(sum))
 	if slices.ContainsFunc(rows, func(t ProfileTotal) bool { return max(t.Samples, t.Nanos) == stacks.Full }) {

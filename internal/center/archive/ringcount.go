@@ -67,26 +67,33 @@ func (a *Archive) CountRings(ctx context.Context, counts map[string]search.Count
 	return all, err
 }
 
-func (c *RegionCounts) read(ctx context.Context, r reply) error {
+// lack returns why the reply to a task that adds up a region's rings has no sums, or nothing if it has.
+func (r reply) lack() string {
 	switch {
 	case errors.Is(r.err, errSilent): // a release without searches passes over every task
-		c.Failure = "it did not answer in time: its link is down or busy, or it runs an older version"
+		return "it did not answer in time: its link is down or busy, or it runs an older version"
 	case r.err != nil:
-		c.Failure = r.err.Error()
+		return r.err.Error()
 	case r.Failure != "" || len(r.pieces) != 1 || len(r.Gaps) == 0:
-		c.Failure = cmp.Or(r.Failure, "its answer has no counts")
-	default:
-		if err := query.Show(ctx, cellCopies*int64(len(r.pieces[0].OTLP))); err != nil {
-			return err
-		} else if err := json.Unmarshal(r.pieces[0].OTLP, &c.Counts); err != nil {
-			return fmt.Errorf("the counts of %s: %w", c.Region, err)
-		} else if c.TooMany {
-			return fmt.Errorf("%w: %w; group by fewer values, or ask for a longer step", query.ErrLimit, search.ErrTooManyGroups)
-		}
-		c.HeldFrom, c.DroppedKeys = timeOf(r.Gaps[0].To), r.Dropped
-		for _, l := range r.Gaps[1:] {
-			c.Gaps = append(c.Gaps, Gap{timeOf(l.From), timeOf(l.To), l.Why})
-		}
+		return cmp.Or(r.Failure, "its answer has no counts")
+	}
+	return ""
+}
+
+func (c *RegionCounts) read(ctx context.Context, r reply) error {
+	if c.Failure = r.lack(); c.Failure != "" {
+		return nil
+	}
+	if err := query.Show(ctx, cellCopies*int64(len(r.pieces[0].OTLP))); err != nil {
+		return err
+	} else if err := json.Unmarshal(r.pieces[0].OTLP, &c.Counts); err != nil {
+		return fmt.Errorf("the counts of %s: %w", c.Region, err)
+	} else if c.TooMany {
+		return fmt.Errorf("%w: %w; group by fewer values, or ask for a longer step", query.ErrLimit, search.ErrTooManyGroups)
+	}
+	c.HeldFrom, c.DroppedKeys = timeOf(r.Gaps[0].To), r.Dropped
+	for _, l := range r.Gaps[1:] {
+		c.Gaps = append(c.Gaps, Gap{timeOf(l.From), timeOf(l.To), l.Why})
 	}
 	return nil
 }

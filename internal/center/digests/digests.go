@@ -18,12 +18,14 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/lru"
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
 
 const (
-	prefix  = "digests/"
+	// Prefix begins both the keys of records in etcd and the names of files in the store.
+	Prefix  = "digests/"
 	keepFor = 48 * time.Hour
 	// mostFiles bounds a region's records in etcd. Two days of one-minute windows have 2,880.
 	mostFiles = 4096
@@ -39,16 +41,26 @@ type record struct {
 	Heading []byte
 	Size    int64
 	Kept    time.Time
+	Epoch   int64 `json:",omitempty"` // the center's, when the file was stored
 
 	key string
 }
 
+// Ledger is a *ledger.Ledger.
+type Ledger interface {
+	Now() time.Time
+	// View fails until a center that is being rebuilt has its records back.
+	View(context.Context) (*ledger.View, error)
+	// ReadFile also finds a file that only the bucket has.
+	ReadFile(ctx context.Context, name string) ([]byte, error)
+}
+
 // Keeper is a link.DigestKeeper.
 type Keeper struct {
-	kv    coord.KV
-	store *store.Store
-	now   func() time.Time
-	room  func(context.Context) (int64, error)
+	kv     *coord.Cluster
+	store  *store.Store
+	ledger Ledger
+	room   func(context.Context) (int64, error)
 
 	mu    sync.Mutex
 	cache *lru.Cache[string, []byte]
@@ -58,17 +70,17 @@ type Keeper struct {
 }
 
 // New returns a Keeper. room returns the bytes that each region's files may take.
-func New(kv coord.KV, files *store.Store, now func() time.Time, room func(context.Context) (int64, error)) *Keeper {
-	return &Keeper{kv: kv, store: files, now: now, room: room, cache: lru.New[string, []byte](cacheBytes), measuring: rate.Sometimes{Interval: time.Minute}}
+func New(kv *coord.Cluster, files *store.Store, l Ledger, room func(context.Context) (int64, error)) *Keeper {
+	return &Keeper{kv: kv, store: files, ledger: l, room: room, cache: lru.New[string, []byte](cacheBytes), measuring: rate.Sometimes{Interval: time.Minute}}
 }
 
 // key is both the key of a file's record and its name in the store.
-func key(region, name string) string { return prefix + region + "/" + name }
+func key(region, name string) string { return Prefix + region + "/" + name }
 
 // Bytes returns the size of one copy of all regions' files, as it was up to a minute ago.
 func (k *Keeper) Bytes(ctx context.Context) int64 {
 	k.measuring.Do(func() {
-		records, err := k.records(ctx, prefix)
+		records, err := k.records(ctx, Prefix)
 		var bytes int64
 		for _, r := range records {
 			bytes += r.Size
@@ -92,6 +104,9 @@ func (k *Keeper) records(ctx context.Context, prefix string) ([]record, error) {
 
 // Headings returns those of a region's files, by name.
 func (k *Keeper) Headings(ctx context.Context, region string) (map[string][]byte, error) {
+	if err := k.salvage(ctx, key(region, "")); err != nil {
+		return nil, err
+	}
 	records, err := k.records(ctx, key(region, ""))
 	headings := map[string][]byte{}
 	for _, r := range records {
@@ -102,7 +117,7 @@ func (k *Keeper) Headings(ctx context.Context, region string) (map[string][]byte
 
 // Keep stores a file, and removes the region's oldest ones if they have expired or lack room.
 func (k *Keeper) Keep(ctx context.Context, region, name string, heading, file []byte) error {
-	added := record{Heading: heading, Size: int64(len(file)), Kept: k.now(), key: key(region, name)}
+	added := record{Heading: heading, Size: int64(len(file)), Kept: k.ledger.Now(), Epoch: k.kv.Epoch(), key: key(region, name)}
 	records, err := k.records(ctx, key(region, ""))
 	if err != nil || slices.ContainsFunc(records, func(r record) bool { return r.key == added.key }) {
 		return err
@@ -111,7 +126,7 @@ func (k *Keeper) Keep(ctx context.Context, region, name string, heading, file []
 	if err != nil || added.Size > room {
 		return err
 	}
-	ref, err := k.store.Stage(ctx, added.key, file)
+	ref, err := k.store.StageLabelled(ctx, added.key, file, format.WrapJSON(added))
 	if err != nil {
 		return err
 	}
@@ -140,7 +155,7 @@ func (k *Keeper) File(ctx context.Context, region, name string) ([]byte, error) 
 	if cached {
 		return file, nil
 	}
-	file, err := k.store.Get(ctx, key(region, name))
+	file, err := k.ledger.ReadFile(ctx, key(region, name))
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrLost) {
 		return nil, nil
 	}

@@ -10,16 +10,30 @@ import (
 	"time"
 
 	"tracefold/internal/center/digests"
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/link/linktest"
 	"tracefold/internal/node/pki"
+	"tracefold/internal/node/store"
 )
+
+// plainLedger is that of a center without a bucket.
+type plainLedger struct {
+	files *store.Store
+	now   *time.Time
+}
+
+func (l plainLedger) Now() time.Time                           { return *l.now }
+func (plainLedger) View(context.Context) (*ledger.View, error) { return nil, nil }
+func (l plainLedger) ReadFile(ctx context.Context, name string) ([]byte, error) {
+	return l.files.Get(ctx, name)
+}
 
 func TestEachRegionKeepsItsNewestFilesWithinItsRoomAndTwoDays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := linktest.NewWorld(t).NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 1, func(*linktest.Node) {})
 		defer group.Stop()
 		n, ctx, now := group.Up(group.Names[0]), t.Context(), time.Now()
-		k := digests.New(n.Cluster, n.Store, func() time.Time { return now }, func(context.Context) (int64, error) { return 250, nil })
+		k := digests.New(n.Cluster, n.Store, plainLedger{n.Store, &now}, func(context.Context) (int64, error) { return 250, nil })
 		keep := func(region, name string, size int, want ...string) {
 			t.Helper()
 			if err := k.Keep(ctx, region, name, []byte("heading"), bytes.Repeat([]byte(name), size)); err != nil {

@@ -65,6 +65,11 @@ func (s Source) Delivered(ctx context.Context, from, to time.Time, accepts func(
 // Empty reports whether the range has no time, or no region.
 func (r Range) Empty() bool { return !r.From.Before(r.To) || len(r.Regions) == 0 }
 
+// Undelivered is the warning for a request whose range reaches past Last.
+func (r Range) Undelivered() string {
+	return "the windows after " + r.Last.UTC().Format(time.RFC3339) + " are not delivered yet"
+}
+
 // Filter selects a range that is not empty.
 func (r Range) Filter() query.Filter {
 	f := query.Filter{From: r.From, To: r.To}
@@ -76,7 +81,7 @@ func (r Range) Filter() query.Filter {
 
 // AddCoverage adds to an answer's coverage that of one more read.
 func AddCoverage(c *query.Coverage, more query.Coverage) {
-	c.Gaps, c.Incomplete = union(c.Gaps, more.Gaps), union(c.Incomplete, more.Incomplete)
+	c.Gaps, c.Incomplete, c.Notes = union(c.Gaps, more.Gaps), union(c.Incomplete, more.Incomplete), union(c.Notes, more.Notes)
 	c.BadClocks = union(c.BadClocks, more.BadClocks)
 }
 

@@ -7,11 +7,9 @@ package jaeger
 import (
 	"cmp"
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"tracefold/internal/center/api"
@@ -103,18 +101,7 @@ func (s *server) services(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The names are all in the indexes. Refusing each keeps its rows from being read.
-	var mu sync.Mutex
-	seen := map[string]bool{}
-	_, err = s.data.Sums(ctx, query.SumsQuery{Filter: f, MatchService: func(name string) bool {
-		mu.Lock()
-		defer mu.Unlock()
-		if !seen[name] {
-			seen[strings.Clone(name)] = true
-		}
-		return false
-	}})
-	return append([]string{}, slices.Sorted(maps.Keys(seen))...), err
+	return s.data.Services(ctx, f)
 }
 
 // kindNames are Jaeger's names of each span.Kind.

@@ -65,7 +65,7 @@ func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchor
 	if part.Answers, staged[1], err = l.stageBeside(ctx, answersKind, r.Name, &stored, files.answers); err != nil {
 		return false, err
 	}
-	for !done && err == nil { // the keeper may have changed the record meanwhile
+	for !done && err == nil { // the region's owner may have changed the record meanwhile
 		if r, err = l.region(ctx, r.Name); err != nil {
 			return false, err
 		}

@@ -18,13 +18,15 @@ import (
 // A fragment's parent may be in any region's model. Each region keeps a span index for each of its models, and the ledger
 // asks it to look up the keys of all fragments. For each parent that it finds, the region returns an anchor: the key, and
 // the parent's place in the model. The ledger stores those beside the model, which never changes. Each answer that brings
-// new anchors gets a number, so that the keeper joins them exactly once.
+// new anchors gets a number, so that the region's owner joins them exactly once.
 
 const (
 	// roundWait is how long a region's poll waits for work.
 	roundWait = 25 * time.Second
 	// answerWait covers the wait for other regions, and a round at the full rate.
 	answerWait = 20 * time.Second
+	// replyLimit is the longest that a reply is worked on.
+	replyLimit = 10 * time.Minute
 )
 
 // asked is how far a region has answered.
@@ -224,8 +226,28 @@ func (l *Ledger) askFor(ctx context.Context, a *stitch.Asking, region string, wi
 	return nil
 }
 
-// Reply implements link.Asker. The cursor moves last, so a reply that fails halfway is sent again.
+// Reply implements link.Asker. On a busy node, one answer can take longer than the region waits, and the region then sends it again.
+// So the work goes on without the caller, and no other reply of that region is taken beside it.
 func (l *Ledger) Reply(ctx context.Context, region string, reply *link.Reply) error {
+	for {
+		taken := l.replying.DoChan(region, func() (any, error) {
+			ctx, cancel := context.WithTimeout(l.life, replyLimit)
+			defer cancel()
+			return reply, l.takeReply(ctx, region, reply)
+		})
+		select {
+		case done := <-taken:
+			if done.Val == reply {
+				return done.Err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// takeReply moves the cursor last, so a reply that fails halfway is sent again.
+func (l *Ledger) takeReply(ctx context.Context, region string, reply *link.Reply) error {
 	var misses missed
 	for _, a := range reply.Answers {
 		more, err := l.takeAnswer(ctx, region, reply, a)

@@ -106,6 +106,7 @@ func cpuSeconds() float64 {
 }
 
 // BenchmarkJoins reports what the last minute costs the center for each region. It needs -models, and takes -rate.
+// It leaves each minute's files there, for BenchmarkReplayedHour.
 // Applying a model and taking its answers each include the steps of joins that follow.
 func BenchmarkJoins(b *testing.B) {
 	if *modelDir == "" {
@@ -118,9 +119,8 @@ func BenchmarkJoins(b *testing.B) {
 	}
 	var fitting errgroup.Group
 	fitting.SetLimit(2)
-	g := workload.New(workload.Config{Seed: 1, SpansPerSecond: *spanRate, Regions: *joinRegions})
 	for region := range *joinRegions {
-		fitting.Go(func() error { return fitForJoins(g, region) })
+		fitting.Go(func() error { return fitForJoins(generator(), region) })
 	}
 	check(fitting.Wait())
 
@@ -164,6 +164,7 @@ func BenchmarkJoins(b *testing.B) {
 	} {
 		b.ReportMetric(float64(bytes)/1e6, name+"-MB")
 	}
+	check(saveMinutes(b.Context(), c.Ledger))
 	pprof.Do(b.Context(), pprof.Labels("stage", "traces"), func(context.Context) { timeSearches(b, c) })
 }
 

@@ -3,32 +3,24 @@ package ledger_test
 import (
 	"bytes"
 	"flag"
-	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
-	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/tools/workload"
 )
 
 var (
-	modelDir = flag.String("models", "", "where BenchmarkStoredHour keeps the reference workload's models between runs")
+	modelDir = flag.String("models", "", "where BenchmarkJoins keeps its models between runs, and what it makes of them; use another for each workload")
 	spanRate = flag.Float64("rate", workload.ReferenceRate, "the spans a second of those models")
+	variant  = flag.String("variant", string(workload.Reference), "their workload")
+	loadSeed = flag.Uint64("workload.seed", 1, "its seed")
 )
-
-// The hour that is asked for is not aligned to any roll-up. Later minutes arrive meanwhile.
-const regions, firstMinute, lastMinute, arriving = 12, 3, 62, 2
 
 func minuteAt(n int) time.Time { return time.Unix(1_772_445_600+60*int64(n), 0).UTC() }
 
 var generator = sync.OnceValue(func() *workload.Generator {
-	return workload.New(workload.Config{Seed: 1, SpansPerSecond: *spanRate, Regions: regions})
+	return workload.New(workload.Config{Seed: *loadSeed, Variant: workload.Variant(*variant), SpansPerSecond: *spanRate, Regions: *joinRegions})
 })
 
 // profiles is one minute's, which every minute reuses since they are slow to make.
@@ -41,50 +33,3 @@ var profiles = sync.OnceValue(func() (bodies [][]byte) {
 	}
 	return bodies
 })
-
-// referenceModel fits a minute of the reference workload, or reads it from an
-// earlier run. Fitting all 744 would take half a day of CPU. So only the last
-// minute differs by region, and all but the one before it have profiles only.
-func referenceModel(region, minute int) ([]byte, error) {
-	if minute != lastMinute {
-		region = 0
-	}
-	path := filepath.Join(*modelDir, fmt.Sprintf("%d-%d.model", region, minute))
-	if file, err := os.ReadFile(path); err == nil {
-		return file, nil
-	}
-	cfg := model.Config{MemoryBytes: 1 << 30, CrossRegion: true, Withhold: true}
-	f := model.NewFitter(cfg)
-	if minute >= lastMinute-1 {
-		for t := range generator().Traces(region, minuteAt(minute), minuteAt(minute+1)) {
-			f.AddTrace(t.ID, t.Spans)
-		}
-	}
-	for _, body := range profiles() {
-		if err := f.AddProfile(body, minuteAt(minute).UnixNano()); err != nil {
-			return nil, err
-		}
-	}
-	file, err := model.Finish(cfg, model.Budget{Soft: 37.5e6, Hard: 75e6}, f.Seal())
-	if err != nil {
-		return nil, err
-	}
-	return file, os.WriteFile(path, file, 0o644)
-}
-
-func fitModels(b *testing.B) {
-	var fitting errgroup.Group
-	fitting.SetLimit(3)
-	fit := func(region, minute int) {
-		fitting.Go(func() error { _, err := referenceModel(region, minute); return err })
-	}
-	for minute := lastMinute + arriving; minute >= firstMinute; minute-- {
-		fit(0, minute)
-	}
-	for region := 1; region < regions; region++ {
-		fit(region, lastMinute)
-	}
-	if err := fitting.Wait(); err != nil {
-		b.Fatal(err)
-	}
-}

@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// After a salvage the keeper joins all calls again. By then the regions have freed their reserves, and models
+// After a salvage the region's owner joins all calls again. By then the regions have freed their reserves, and models
 // have expired. So what came out of those is labelled too, and a label says how far the region had answered.
 
 // The kinds of file that a window gets after it was applied.
@@ -128,10 +128,11 @@ func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*orp
 			return err
 		}
 		next := r.asked
-		if r.Epoch == 0 && next.Cursor == nil {
+		if (r.Epoch == 0 || r.Next.Equal(r.Horizon.Recovered.Next)) && next.Cursor == nil {
 			next = r.lastAsked(windows)
+			next.Answers = max(next.Answers, r.asked.Answers)
 		}
-		for _, w := range windows { // a later answer must not get the number of one that the keeper takes for joined
+		for _, w := range windows { // a later answer must not get the number of one that the region's owner takes for joined
 			_, last := w.answers()
 			next.Answers = max(next.Answers, last)
 		}

@@ -80,7 +80,7 @@ func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *su
 	windows, lacking, found := map[int64]bool{}, map[int64]bool{}, make([]bool, len(claims.List))
 	for _, c := range claims.List {
 		windows[c.Window] = true
-		lacking[c.Window] = time.Unix(0, c.Window*int64(rec.Length)).Before(r.Horizon.Sums)
+		lacking[c.Window] = time.Unix(0, c.Window*int64(rec.Length)).Before(r.recordsFrom())
 	}
 	for _, held := range r.Records[firstAfter(r.Records, rec.Start.Add(-stitch.Reach)):firstAfter(r.Records, rec.End)] {
 		wanted, file := false, held.joinModel()

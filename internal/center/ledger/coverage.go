@@ -72,6 +72,11 @@ func (l *Ledger) hear(ctx context.Context, r *Region, arrivals []*arrival) (*hea
 		}
 		return standings[id] == coverage.Counted
 	})
+	for id, rec := range h.records {
+		if r.fixed(rec) {
+			h.judge.Fix(id)
+		}
+	}
 	return h, err
 }
 

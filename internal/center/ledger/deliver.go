@@ -87,6 +87,8 @@ type arrival struct {
 	counts    bool         // all the same: see second.go
 	succeeds  Succession   // see inplace.go
 	confirmed time.Time    // see label
+	counted   time.Time    // see Record.Counted
+	again     bool         // see Head.Reapplied
 	record    *Record      // once it is staged
 	merged    *mergedState // if it is a merged record that was salvaged
 	files     []coord.Op
@@ -150,7 +152,9 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 			g.Go(func() error { return l.stage(stageCtx, r, arrivals[:i], a) })
 		}
 	}
-	if err := g.Wait(); err != nil {
+	if err := g.Wait(); errors.Is(err, errAppliedMeanwhile) {
+		return 0, nil
+	} else if err != nil {
 		return 0, err
 	}
 
@@ -163,7 +167,11 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 		b.add(arrivals[n])
 	}
 	b.put(kindHead, "", b.head)
-	done, err := l.commit(ctx, &b.change, r.sameHead())
+	conds := []coord.Cond{r.sameHead()}
+	if b.replaces { // the earlier model may have become fixed meanwhile
+		conds = append(conds, r.sameHorizon())
+	}
+	done, err := l.commit(ctx, &b.change, conds...)
 	if done || err != nil {
 		named = n
 	}
@@ -192,6 +200,9 @@ func (l *Ledger) discard(arrivals []*arrival) {
 func (r *Region) settled(p link.SentWindow) bool {
 	hash := p.Hash()
 	rec := r.Record(p.Start)
+	if r.foldedIn(&p.Entry, hash) {
+		return true
+	}
 	turnedUp := rec != nil && rec.Lost != "" && p.Model != nil
 	return rec.isOf(hash, p.Start) && !overtaken(p, rec) && !turnedUp || p.Oldest.IsZero() && p.Coverage == nil || p.Start.Before(r.Horizon.Sums) ||
 		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.isOf(hash, p.Start) })
@@ -225,8 +236,16 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if summed {
 		d, ok := a.Prepared.(*digest)
 		if !ok || d.after != r.Hash || len(before) > 0 {
+			work := l.newDigesting(r, sums.InMemory(a.Model))
+			if !a.again { // a salvage finds out by itself that another is ahead of it
+				if m, err = model.OpenAt(int64(len(a.Model)), work.readAt); err != nil {
+					return err
+				}
+			}
+			done := work.begin() // waiting for others is being behind too
 			held, cancelled := l.workspace.take(ctx, m)
 			if cancelled != nil {
+				done()
 				return cancelled
 			}
 			l.summing <- struct{}{} // behind the models that came first
@@ -234,7 +253,11 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 			defer aside.Close()
 			d, err = l.digest(ctx, r, before, m, rec.Start, aside)
 			<-l.summing
+			done()
 			defer held.keep(0)
+			if work.overtaken.Load() {
+				return errAppliedMeanwhile
+			}
 			held.keep(aside.InMemory() + int64(len(d.sums.Data))) // a slow disk must not keep other models from being summed
 		}
 		summary, file, guide, rec.ProfilesTo = d.summary, d.sums, d.queryIndex, d.profilesTo
@@ -260,6 +283,9 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 		rec.Succession = a.succeeds
 	}
 	lab := label{Region: r.Name, Entry: a.Entry, Coverage: a.Coverage, Confirmed: a.confirmed, Conflict: a.conflict, Counts: a.counts, Record: *rec, Answered: r.answered()}
+	if a.conflict {
+		lab.Came = cmp.Or(a.counted, r.Next)
+	}
 	var storing errgroup.Group // the model, beside its sums
 	var modelFile File
 	var refs [2]store.Ref
@@ -309,25 +335,31 @@ func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read
 	if err != nil || e.Start.Before(r.Next) {
 		return nil
 	}
-	m, err := model.OpenAt(e.ModelBytes, read)
+	crossing := &loan{read: read}
+	work := l.newDigesting(r, crossing.readAt)
+	m, err := model.OpenAt(e.ModelBytes, work.readAt)
 	if err != nil || m.Summary().Window != e.Length {
 		return nil
 	}
 	release, ok := l.workspace.takeEarly(m)
 	if !ok {
+		release, ok = l.workspace.borrow(m, crossing)
+	}
+	if !ok {
 		return nil
 	}
 	defer release()
+	defer work.begin()()
 	d, err := l.digest(ctx, r, nil, m, e.Start.UTC(), new(scratch.File))
-	if err != nil {
+	if err != nil || work.overtaken.Load() {
 		return nil
 	}
 	return d
 }
 
-// digest runs behind queries. Its steps run side by side, as each may wait for another part of the model to cross the link.
+// digest works out all that is stored beside a model. Its steps run side by side, as each may wait for another part of the model to cross the link.
 func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time, aside *scratch.File) (*digest, error) {
-	d := &digest{after: r.Hash, summary: m.Summary()}
+	ctx, d := inAHurry(ctx), &digest{after: r.Hash, summary: m.Summary()}
 	return d, model.Guard(func() error {
 		var finish func() sums.File
 		err := background.All(func() (err error) {

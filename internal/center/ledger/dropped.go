@@ -29,6 +29,15 @@ func (k lacking) from(key string) time.Time {
 	return k.Reach
 }
 
+// with returns what holds of the models of both.
+func (k lacking) with(other lacking) lacking {
+	both := lacking{Reach: clock.Later(k.Reach, other.Reach), Unlisted: clock.Later(k.Unlisted, other.Unlisted), From: span.Dropped{}}
+	for _, key := range slices.Concat(k.From.Keys(), other.From.Keys()) {
+		both.From[key] = clock.Later(k.from(key), other.from(key))
+	}
+	return both
+}
+
 // noteLacks takes in an arrival's list.
 func (b *transaction) noteLacks(a *arrival) {
 	k := b.before.lacking()
@@ -75,6 +84,9 @@ func (r *Region) lacking() lacking {
 func (r *Region) reachBefore(t time.Time) (reach time.Time) {
 	if !t.After(r.First) {
 		return reach
+	}
+	if t.Add(-2 * span.MaxEarly).Before(r.Horizon.Deleted) { // their records no longer tell
+		reach = t.Add(span.MaxEarly + r.Length)
 	}
 	for _, rec := range slices.Concat(within(r.Records, t.Add(-2*span.MaxEarly), t), r.seconds) {
 		if rec.Start.Before(t) {

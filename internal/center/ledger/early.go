@@ -54,8 +54,8 @@ func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Ti
 // earlyGaps returns the runs of windows in an aligned range that lack some traces or profiles, since their model has expired.
 func (r *Region) earlyGaps(from, to time.Time) (gaps []Range) {
 	var windows []time.Time
-	for _, rec := range slices.Concat(r.Records[:firstAfter(r.Records, r.horizon(true))], r.seconds) {
-		if rec.Model.Name == "" && !rec.ModelLost {
+	for _, rec := range r.touching(from, to) {
+		if (rec.second() || !rec.End.After(r.horizon(true))) && rec.Model.Name == "" && !rec.ModelLost {
 			for share := range r.shares(rec, from, to) {
 				windows = append(windows, share.Window)
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -52,7 +53,7 @@ func (m *made) once(name string, build func() ([]byte, error)) ([]byte, error) {
 
 // withStandIn calls open with a way to read a record's files. If no node serves one of them, it returns what build makes to take their place.
 // The lists that are opened read on demand, so a later read may fail likewise. That fails its step, and has the stand-in ready for the next.
-func (l *Ledger) withStandIn(ctx context.Context, name string, build func() ([]byte, error), open func(reader func(File) sums.ReadFunc) error) ([]byte, error) {
+func (l *Ledger) withStandIn(ctx context.Context, window time.Time, name string, build func() ([]byte, error), open func(reader func(File) sums.ReadFunc) error) ([]byte, error) {
 	if b, ok := l.made.get(name); ok {
 		return b, nil
 	}
@@ -70,7 +71,7 @@ func (l *Ledger) withStandIn(ctx context.Context, name string, build func() ([]b
 	opened := false
 	err := open(func(f File) sums.ReadFunc {
 		return func(offset, n int64) ([]byte, error) {
-			b, err := l.files.ReadAt(ctx, f.Name, offset, n)
+			b, err := l.keyReader(ctx, window, f)(offset, n)
 			if opened {
 				_, _ = standIn(err)
 			}
@@ -83,7 +84,7 @@ func (l *Ledger) withStandIn(ctx context.Context, name string, build func() ([]b
 
 // readTail calls open with what ends rec's sums: its pools and its two lists of ends, whose sizes f has.
 func (l *Ledger) readTail(ctx context.Context, r *Region, rec *Record, open func(f File, read sums.ReadFunc) error) error {
-	b, err := l.withStandIn(ctx, rec.Sums.Name, func() ([]byte, error) {
+	b, err := l.withStandIn(ctx, rec.Start, rec.Sums.Name, func() ([]byte, error) {
 		f, err := l.sumsAgain(ctx, r, new(*rec))
 		sizes := binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(nil, f.Pools), f.Callees), f.Callers)
 		return append(sizes, f.Data[int64(len(f.Data))-f.Pools-f.Callees-f.Callers:]...), err
@@ -127,7 +128,7 @@ func (l *Ledger) openAllEnds(ctx context.Context, r *Region, rec *Record) (sums.
 	for _, a := range rec.answered() {
 		ends.LastAnswers = append(ends.LastAnswers, a.LastAnswer)
 	}
-	b, err := l.withStandIn(ctx, rec.Answers.Name+rec.Later.Answers.Name, func() ([]byte, error) { return l.answersAgain(ctx, r, rec) },
+	b, err := l.withStandIn(ctx, rec.Start, rec.Answers.Name+rec.Later.Answers.Name, func() ([]byte, error) { return l.answersAgain(ctx, r, rec) },
 		func(reader func(File) sums.ReadFunc) (err error) {
 			ends.Answers, err = rec.openAnswers(reader)
 			return err

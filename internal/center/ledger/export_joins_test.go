@@ -16,3 +16,6 @@ func (l *Ledger) AwaitJoins(ctx context.Context) error {
 	}
 	return err
 }
+
+// JoinsDue reports whether any region has a step of its joins to take.
+func (v *View) JoinsDue() bool { return slices.ContainsFunc(v.Regions, v.dueJoin) }

@@ -2,14 +2,16 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
 )
 
-// PlantRollup puts a model's sums in the place of a region's roll-up. Like one of an earlier release, they list their keys only in the index.
+// PlantRollup stores a model's sums as a roll-up of a release up to 1672ed94.
 func (l *Ledger) PlantRollup(ctx context.Context, region string, start time.Time, length time.Duration, m *model.Model) error {
 	r, err := l.region(ctx, region)
 	if err != nil {
@@ -19,25 +21,18 @@ func (l *Ledger) PlantRollup(ctx context.Context, region string, start time.Time
 	if err != nil {
 		return err
 	}
-	_, err = l.swapIn(ctx, r, &Rollup{Start: start, Length: length, Through: r.Next}, finish(), r.sameHead())
-	return err
-}
-
-// DateRollups makes a region's roll-ups pass for those of release 732badbd.
-func (l *Ledger) DateRollups(ctx context.Context, region string) error {
-	r, err := l.region(ctx, region)
+	file, op, err := l.stageFile(ctx, "rollup", region, start, finish())
 	if err != nil {
 		return err
 	}
-	c := &change{region: region}
-	for id, u := range r.rollups {
-		old := *u
-		old.WithLost = false
-		c.put(kindRollup, id.String(), old)
-	}
+	c := &change{region, []coord.Op{op}}
+	c.put(kindRollup, fmt.Sprintf("%020d-%d-false", start.UnixNano(), length), map[string]any{"Start": start, "Length": length, "Through": r.Next, "Sums": file})
 	_, err = l.edit(ctx, r, c, r.Horizon)
 	return err
 }
+
+// Unused returns how many of a region's files wait to be deleted.
+func (r *Region) Unused() int { return len(r.unused) }
 
 // DateJoins makes a region's joins pass for those of release c298602d.
 func (l *Ledger) DateJoins(ctx context.Context, region string) error {

@@ -32,7 +32,7 @@ func TestAKeeperWhoseStepKeepsFailingGivesWay(t *testing.T) {
 				}
 				cluster := etcd.Join(ctx, coord.Member{Name: name, Addr: name})
 				files := store.New(vfs.NewMem(), cluster, node)
-				l := ledger.New(cluster, files, ledger.Config{Limits: func(context.Context) (ledger.Limits, error) {
+				l := ledger.New(cluster, files, ledger.Config{Regions: []string{"r1"}, Limits: func(context.Context) (ledger.Limits, error) {
 					if keeper.Store(name); name == "a" && time.Now().Before(mended) {
 						return ledger.Limits{}, errors.New("it cannot reach the others")
 					}

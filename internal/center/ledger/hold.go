@@ -51,7 +51,7 @@ func (v *View) needed(r *Region) time.Time {
 		}
 		first = rec.End
 	}
-	return clock.Later(first, r.Horizon.Sums.Add(-r.Length))
+	return clock.Later(first, r.recordsFrom().Add(-r.Length))
 }
 
 // hold says which of a region's models stay for joins: those from a window on, but for any that are due by the time full.
@@ -70,7 +70,7 @@ func (r *Record) joinModel() File {
 // letGo drops the files that only joins need.
 func (r *Record) letGo() {
 	if r.Retained, r.SpanIndex = (File{}), (File{}); r.Model.Name == "" {
-		r.Anchors, r.Later.Anchors = File{}, File{}
+		r.Full, r.Anchors, r.Later.Anchors = File{}, File{}, File{}
 	}
 }
 

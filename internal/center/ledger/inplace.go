@@ -55,9 +55,9 @@ func (r *Region) outgrownBy(e *spool.Entry) (s Succession, ok bool) {
 	strange := func(writer string) bool {
 		return !slices.Contains(e.Writers, writer) && !slices.ContainsFunc(r.writers()[writer].all(), func(c counted) bool { return c.rememberedBy(e) })
 	}
-	for _, rec := range r.models {
+	for _, rec := range r.everCounted() {
 		shares := rec == old || rec.mayBeReplayedBy(e) && !r.Replaced(rec)
-		if shares && (rec.LeftBy == nil || !snapshots[rec.Sealer] || slices.ContainsFunc(rec.LeftBy, strange)) {
+		if shares && (rec.LeftBy == nil || r.fixed(rec) || !snapshots[rec.Sealer] || slices.ContainsFunc(rec.LeftBy, strange)) {
 			return Succession{}, false
 		}
 	}
@@ -78,15 +78,29 @@ func (r *Region) Replaced(rec *Record) bool {
 	return r.gaveWay(rec.Start)
 }
 
-// replacedIn counts how often the models that can have data for a roll-up have begun or ceased to count.
-func (r *Region) replacedIn(u *Rollup) int {
-	n := r.verdictsOn(u)
-	for _, rec := range r.seconds {
-		if replaced := r.outgrown[rec.Hash]; replaced && rec.reaches(u) || !replaced && rec.InPlace && r.Record(rec.Start).reaches(u) {
-			n++
+// replacedSince reports whether a model that can have data for a block may have begun or ceased to count since that was made.
+func (r *Region) replacedSince(b *Block) bool {
+	for _, v := range r.Verdicts {
+		if !v.Changed.Before(b.Through) && v.Reach.From.Before(b.end()) && v.Reach.To.After(b.Start) {
+			return true
 		}
 	}
-	return n
+	return slices.ContainsFunc(r.seconds, func(by *Record) bool {
+		return !by.With.Before(b.Through) && (by.InPlace && r.Record(by.Start).reaches(b) ||
+			len(by.Outgrew) > 0 && slices.ContainsFunc(r.seconds, func(old *Record) bool { return slices.Contains(by.Outgrew, old.Hash) && old.reaches(b) }))
+	})
+}
+
+// fixed reports whether a model can no longer begin or cease to count, since the only copy of some sums was made with it or without it.
+func (r *Region) fixed(rec *Record) bool {
+	for share := range rec.Shares(r.Horizon.Sums, r.Horizon.Folded) {
+		for level := range levels {
+			if r.inBlock(r.blocks.find(idAt(false, level, share.Window)), rec.own(), share.Window) {
+				return true
+			}
+		}
+	}
+	return rec.Start.Before(r.Horizon.Folded) && !rec.second()
 }
 
 // findOutgrown sets r.outgrown, from the region's second models.

@@ -157,23 +157,17 @@ func lastLike(parts []JoinsPart, p JoinsPart) int {
 	return len(parts) - 1
 }
 
-// dropOldParts removes the files of the parts that have been kept for long enough, from one record of each region.
-func (l *Ledger) dropOldParts(ctx context.Context, fence coord.Cond) (more bool, _ error) {
-	for _, r := range l.Cached().Regions {
-		older := r.Records[:firstAfter(r.Records, r.Next.Add(-partsLast-r.Length))]
-		i := slices.IndexFunc(older, func(rec *Record) bool { return rec.Joins != nil && len(rec.Joins.Parts) > 1 })
-		if i < 0 {
-			continue
-		}
-		c, rec := &change{region: r.Name}, *older[i]
-		rec.Joins = rec.Joins.withoutPartFiles()
-		c.replace(kindWindow, older[i], &rec)
-		done, err := l.edit(ctx, r, c, r.Horizon, fence)
-		if more = more || done; err != nil {
-			return false, err
-		}
+// dropOldParts removes the files of the parts that have been kept for long enough, from one record of a region.
+func (l *Ledger) dropOldParts(ctx context.Context, r *Region, fence coord.Cond) (more bool, _ error) {
+	older := r.Records[:firstAfter(r.Records, r.Next.Add(-partsLast-r.Length))]
+	i := slices.IndexFunc(older, func(rec *Record) bool { return rec.Joins != nil && len(rec.Joins.Parts) > 1 })
+	if i < 0 {
+		return false, nil
 	}
-	return more, nil
+	c, rec := &change{region: r.Name}, *older[i]
+	rec.Joins = rec.Joins.withoutPartFiles()
+	c.replace(kindWindow, older[i], &rec)
+	return l.edit(ctx, r, c, r.Horizon, fence)
 }
 
 // LateReach is the most lateness that queries look for.

@@ -5,12 +5,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
@@ -19,15 +15,13 @@ import (
 )
 
 // A call that a seal or a region's border cut has its callee in one model and
-// its caller in another. For each region, the keeper takes in every model's ends once, and
+// its caller in another. For each region, the region's owner takes in every model's ends once, and
 // files what they change in that region's sums on the record that is then its newest.
 
 const (
 	// One step takes in at most so many new models of each region, and no more once it has so many bytes of their ends.
 	joinBatch      = 8
 	joinBatchBytes = 8 << 20
-	// joinsAtOnce is the most regions that take a step side by side.
-	joinsAtOnce = 4
 	// A step looks so many times its reach away: from a new end to its caller, to that one's other callees, and to their other callers.
 	joinHops = 3
 )
@@ -36,7 +30,8 @@ const (
 // its own time have been joined with each region's models before that region's time.
 type joinedUpTo map[string]time.Time
 
-func (r *Record) hasEnds() bool { return r.Sums.Callers+r.Sums.Callees > 0 || r.Withheld }
+// HasEnds reports whether the model has any span that may be joined with another model's.
+func (r *Record) HasEnds() bool { return r.Sums.Callers+r.Sums.Callees > 0 || r.Withheld }
 
 func (r *Record) endBytes() int64 { return r.Sums.Callers + r.Sums.Callees + r.Answers.Bytes }
 
@@ -55,7 +50,7 @@ func (r *Region) comingWith(rec *Record) []*Record {
 func (r *Region) unjoined(other *Region) (records []*Record) {
 	var bytes int64
 	for _, rec := range other.Records[firstAfter(other.Records, r.joined[other.Name]):] {
-		if slices.ContainsFunc(other.comingWith(rec), (*Record).hasEnds) {
+		if slices.ContainsFunc(other.comingWith(rec), (*Record).HasEnds) {
 			if records, bytes = append(records, rec), bytes+rec.endBytes(); len(records) == joinBatch || bytes > joinBatchBytes {
 				break
 			}
@@ -78,30 +73,47 @@ func (r *Region) firstUnjoined(other *Region) (time.Time, bool) {
 	return clock.Earlier(todo[0].Start, todo[len(todo)-1].Start), true
 }
 
-// join takes a step for each region, and reports whether there was any to take.
-// Twelve full regions need more than one core for that.
-func (l *Ledger) join(ctx context.Context, fence coord.Cond) (more bool, err error) {
-	var steps errgroup.Group
-	steps.SetLimit(min(max(background.Cores()/2, 1), joinsAtOnce))
-	var took atomic.Bool
-	for _, cached := range l.Cached().Regions {
-		if !l.Cached().dueJoin(cached) {
-			continue
-		}
-		steps.Go(func() error {
-			v, err := l.View(ctx)
-			if err != nil || !v.dueJoin(v.Region(cached.Name)) {
-				return err
-			}
-			took.Store(true)
-			return l.joinRegion(ctx, v, v.Region(cached.Name), fence)
-		})
+// join takes a step of a region's joins, and reports whether there was any to take.
+func (l *Ledger) join(ctx context.Context, r *Region, fence coord.Cond) (more bool, _ error) {
+	if !l.Cached().dueJoin(r) {
+		return false, nil
 	}
-	err = steps.Wait()
-	return took.Load(), err
+	l.awaitRound(ctx, r)
+	defer l.takeTurn(ctx)()
+	v, err := l.View(ctx)
+	if err != nil || !v.dueJoin(v.Region(r.Name)) {
+		return false, err
+	}
+	return true, l.joinRegion(ctx, v, v.Region(r.Name), fence)
 }
 
-// joinsHost returns the record that takes the region's joins now, if any. Roll-ups have those of all earlier ones.
+// awaitRound waits up to a quarter of a window for the deliveries and answers that are about to come. A window's calls are not
+// whole without them, and one step for all costs far less than one for each. A region whose joins are behind does not wait.
+func (l *Ledger) awaitRound(ctx context.Context, r *Region) {
+	timeout := time.After(min(r.Length/4, answerWait))
+	for v := l.Cached(); v.Region(r.Name) != nil && v.roundComing(v.Region(r.Name)); v = l.Cached() {
+		select {
+		case <-v.replaced:
+		case <-timeout:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (v *View) roundComing(r *Region) (coming bool) {
+	for _, other := range v.Regions {
+		if models := r.unjoined(other); len(models) > 0 && models[0].End.Before(other.Next) {
+			return false
+		}
+		_, due := v.unanswered(other)
+		coming = coming || due && other.inTouch()
+	}
+	return coming
+}
+
+// joinsHost returns the record that takes the region's joins now, if any. Blocks have those of all earlier ones.
 func (r *Region) joinsHost() *Record {
 	if n := len(r.Records); n > 0 && r.Records[n-1].Lost == "" && r.Records[n-1].End.Equal(r.Next) {
 		return r.Records[n-1]
@@ -110,7 +122,7 @@ func (r *Region) joinsHost() *Record {
 }
 
 func (v *View) dueJoin(r *Region) bool {
-	return r.joinsHost() != nil && slices.ContainsFunc(v.Regions, func(other *Region) bool { _, due := r.firstUnjoined(other); return due })
+	return r != nil && r.joinsHost() != nil && slices.ContainsFunc(v.Regions, func(other *Region) bool { _, due := r.firstUnjoined(other); return due })
 }
 
 // nextJoined returns how far r's next step goes. It takes in no model from after r's own windows while earlier ones wait.
@@ -160,12 +172,13 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		to.taken[other.Name] = other.asked.Answers
 	}
 	found := &findings{parents: map[string]stagedFile{}, missed: v.missedWindows(r)}
-	joins, err := sums.Join(l.parties(ctx, v, r, to, found), l.workspace.most)
+	parties, filed := l.parties(ctx, v, r, to, found)
+	joins, err := sums.Join(parties, filed, l.workspace.most)
 	if err != nil {
 		return ignoreReplaced(err)
 	}
 	taken := step{joins, joins.Portions(v.firstNew(r, next)), v.OnceJoined(r)}
-	// The step stands whatever came meanwhile, unless another keeper's did. It goes on the record that is the newest by now.
+	// The step stands whatever came meanwhile, unless another owner's did. It goes on the record that is the newest by now.
 	var staged change
 	var host, made *Record
 	for {
@@ -200,9 +213,10 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 	}
 }
 
-// parties returns the models that a step of r may need, if it takes in those up to next. What comes of their claims goes into found, unless that is nil.
-func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress, found *findings) (parties []*sums.Party) {
-	first := r.Next
+// parties returns the models that a step of r may need, if it takes in those up to next, and what recovered blocks have of their joins.
+// What comes of their claims goes into found, unless that is nil.
+func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress, found *findings) (parties []*sums.Party, _ []sums.Filed) {
+	first, filed := r.Next, r.Horizon.Recovered.filed()
 	for _, other := range v.Regions {
 		if since, due := r.firstUnjoined(other); due {
 			first = clock.Earlier(first, since)
@@ -217,7 +231,7 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress,
 		from, to := first.Add(-joinHops*r.reach()), next.joined[other.Name]
 		own := other.Name == r.Name
 		for _, rec := range slices.Concat(within(other.Records, from, to), within(other.seconds, from, to)) {
-			if !rec.hasEnds() || !rec.delivered().Before(to) || own && rec.Length != r.Length {
+			if !rec.HasEnds() || !rec.delivered().Before(to) || own && rec.Length != r.Length {
 				continue
 			}
 			p := &sums.Party{Start: rec.Start, Came: r.turnOf(rec), Reach: r.reach(), LastAnswer: min(rec.LatestAnswer(), next.taken[other.Name])}
@@ -228,7 +242,9 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress,
 			if !own {
 				p.Region = other.Name
 			}
-			p.Keep = func(window time.Time) bool { return r.Adds(rec, window) }
+			p.Keep = func(window time.Time) bool {
+				return r.Adds(rec, window) && !r.Horizon.Recovered.mayHaveJoins(rec, window)
+			}
 			p.Claimed = func(claims *sums.Claims) error {
 				if own && found != nil && p.FirstNew == 0 && rec.Parents.Name == "" && !rec.second() {
 					return l.claimedFirst(ctx, r, rec, claims, found)
@@ -237,9 +253,10 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next progress,
 				return err
 			}
 			parties = append(parties, p)
+			filed.add(p, other.Name, rec)
 		}
 	}
-	return parties
+	return parties, filed.needed()
 }
 
 // ignoreReplaced drops the error of reading a file that an answer has just replaced. The next step reads the new one.

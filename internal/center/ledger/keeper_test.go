@@ -31,7 +31,7 @@ func TestAKeeperWhoseWritesAreRefusedRests(t *testing.T) {
 		for window := range 3 {
 			c.Deliver("r1", spool.Window{Start: at(window), Model: querytest.Fit(t, time.Minute)})
 		}
-		c.Ledger.Keep(context.WithValue(ctx, deposed{}, true), coord.Unchanged("a lost role", 1))
+		c.Ledger.Own(context.WithValue(ctx, deposed{}, true), "r1", coord.Unchanged("a lost role", 1))
 		if n := steps.Load(); n == 0 || n > 60 {
 			t.Errorf("it tried %d times to expire windows", n)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,7 @@ type learning struct {
 
 // Learn brings Known up to a query's view.
 func (l *Ledger) Learn(ctx context.Context, v *View) {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	ctx, cancel := context.WithTimeout(inAHurry(ctx), askLimit)
 	defer cancel()
 	l.learn(ctx, v.Regions, false)
 }
@@ -56,7 +57,7 @@ func (l *Ledger) latestCalls(ctx context.Context, v *View, r *Region, start time
 		return nil
 	}
 	start = Floor(clock.Earlier(start, v.Joined(r)), r.Length)
-	pieces := r.JoinedPieces(start.Add(-reach*r.Length), start, r.Length)
+	pieces := r.around(nil, start.Add(-reach*r.Length), start, r.Next.Add(1))
 	var indexes sync.Map
 	deadline := sync.OnceValue(func() time.Time { return time.Now().Add(learnLimit) })
 	return func(service string, fn func(*sums.Row)) {
@@ -70,7 +71,7 @@ func (l *Ledger) latestCalls(ctx context.Context, v *View, r *Region, start time
 				x, _ = l.sumsIndex(ctx, p.Sums)
 				indexes.Store(i, x)
 			}
-			if index := x.(*sums.Index); index != nil && l.scanCalls(ctx, p, index, service, func(row *sums.Row) { had = true; fn(row) }) == nil && had && (p.Record == nil || p.Record == r.Record(p.Record.Start)) {
+			if index := x.(*sums.Index); index != nil && l.scanCalls(ctx, p, index, service, func(row *sums.Row) { had = true; fn(row) }) == nil && had && !p.OfJoins && !p.Record.second() {
 				found++
 			}
 		}
@@ -82,7 +83,7 @@ func (l *Ledger) scanCalls(ctx context.Context, p *Piece, x *sums.Index, service
 	if !ok || x.Offset(sums.Calls, i) == x.Offset(sums.Calls, i+1) {
 		return nil
 	}
-	block, err := l.files.ReadAt(ctx, p.Sums.Name, x.Offset(sums.Calls, i), x.Offset(sums.Calls, i+1)-x.Offset(sums.Calls, i))
+	block, err := l.ReadAt(ctx, p.Sums, x.Offset(sums.Calls, i), x.Offset(sums.Calls, i+1)-x.Offset(sums.Calls, i))
 	if err != nil {
 		return err
 	}
@@ -108,7 +109,8 @@ func (l *Ledger) learn(ctx context.Context, regions []*Region, again bool) {
 	defer func() { <-k.turn }()
 	progress := false
 	for _, r := range regions {
-		for _, p := range r.JoinedPieces(Floor(clock.Later(newest.Add(-knownFor), r.First), time.Hour), r.Next, 0) {
+		pieces := r.hourlyPieces(Floor(clock.Later(newest.Add(-knownFor), r.First), time.Hour))
+		for _, p := range slices.Backward(pieces) { // the newest say nearly all that the others do
 			if read[p.Sums.Name] = k.read[p.Sums.Name]; read[p.Sums.Name] || ctx.Err() != nil {
 				continue
 			}
@@ -124,8 +126,15 @@ func (l *Ledger) learn(ctx context.Context, regions []*Region, again bool) {
 	k.Forget(newest.Add(-knownFor - time.Hour))
 }
 
+// hourlyPieces returns the sums from a time on, in files of an hour at most. A service counts as seen at the start of its file.
+func (r *Region) hourlyPieces(from time.Time) []Piece {
+	p := planner{Region: r}
+	p.planLevel(1, from, r.Next)
+	return r.around(p.covers, from, r.Next, r.Next.Add(1))
+}
+
 func (l *Ledger) sumsIndex(ctx context.Context, f File) (*sums.Index, error) {
-	b, err := l.files.ReadAt(ctx, f.Name, 0, int64(f.IndexBytes))
+	b, err := l.ReadAt(ctx, f, 0, int64(f.IndexBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +148,7 @@ func (l *Ledger) learnFrom(ctx context.Context, region string, f File) error {
 	}
 	var table []byte
 	if from, to := x.Offset(sums.Deployments, 0), x.Offset(sums.Deployments, x.Len()); from < to {
-		if table, err = l.files.ReadAt(ctx, f.Name, from, to-from); err != nil {
+		if table, err = l.ReadAt(ctx, f, from, to-from); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ func ownNames(t *testing.T, i int) spool.Window {
 }
 
 // Y23.
-func TestARollUpThatIsTooLargeHoldsUpNoOther(t *testing.T) {
+func TestABlockThatIsTooLargeForAFileIsStoredInParts(t *testing.T) {
 	const limit = 4000
 	run(t, ledger.Config{FileBytes: limit}, func(t *testing.T, c center) {
 		var windows []spool.Window
@@ -38,7 +38,7 @@ func TestARollUpThatIsTooLargeHoldsUpNoOther(t *testing.T) {
 		c.send(c.chain(0, "a", windows...)...)
 		time.Sleep(time.Hour)
 		v := c.Ledger.Cached()
-		if pieces := v.Region("r1").Pieces(at(0), at(20), 0); len(pieces) != 11 || pieces[0].Record != nil || !v.Settled() {
+		if pieces := v.Region("r1").Pieces(at(0), at(20), 0); len(pieces) != 2 || pieces[1].Sums.Bytes <= limit || pieces[1].Sums.PartBytes == 0 || !v.Settled() {
 			t.Errorf("there are %d pieces, and the keeper is done: %v", len(pieces), v.Settled())
 		}
 		if answer, err := c.Sums(t.Context(), query.SumsQuery{}); err != nil || answer.Series[0].Points[0].Count != 2*512 {

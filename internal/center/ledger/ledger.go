@@ -15,8 +15,8 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/lru"
 	"tracefold/internal/base/scratch"
+	"tracefold/internal/center/bucket"
 	"tracefold/internal/link"
-	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -44,11 +44,19 @@ type Config struct {
 	// Scratch holds the query indexes of models until they are stored. If it is nil, they stay in memory.
 	Scratch *scratch.Space
 
-	// RecordBytes bounds the records of single windows, and again the merged ones, and all others; ledgerBytes.
+	// RecordBytes bounds the records of windows. Past it, the oldest are folded early; recordsBytes.
 	RecordBytes int64
 
-	// FileBytes bounds a roll-up, and a model with its guide; store.MaxLabelled.
+	// FileBytes bounds a part of a block, and a model with its guide; store.MaxLabelled.
 	FileBytes int64
+
+	// Bucket, if set, gets a copy of the ledger and all its files. See upload.go.
+	Bucket bucket.Bucket
+	// Installation goes into the names of the bucket's objects. Owns, if set, tells which other names the center's nodes have had.
+	Installation string
+	Owns         func(installation string) bool
+	// Beside is what else the bucket gets a copy of.
+	Beside []Beside
 
 	// PassUnreadable has a model that cannot be decoded stored, and its window shown as lost, so that its region
 	// can go on. It is off, since a mended build could apply the model. Turn it on if the region's spool will
@@ -56,7 +64,13 @@ type Config struct {
 	PassUnreadable bool
 }
 
-func (c Config) recordBytes() int64 { return cmp.Or(c.RecordBytes, ledgerBytes) }
+func (c Config) installation() string { return cmp.Or(c.Installation, "unnamed") }
+
+func (c Config) owns(installation string) bool {
+	return installation == c.installation() || c.Owns != nil && c.Owns(installation)
+}
+
+func (c Config) recordBytes() int64 { return cmp.Or(c.RecordBytes, recordsBytes) }
 
 func (c Config) fileBytes() int { return int(cmp.Or(c.FileBytes, store.MaxLabelled)) }
 
@@ -71,27 +85,41 @@ func (c Config) now() time.Time {
 type Ledger struct {
 	cfg     Config
 	cluster *coord.Cluster
-	files   *store.Store
+	files   tieredFiles
 	view    atomic.Pointer[View]
 	// summing has a slot for each model that is being decoded. One keeps about three cores busy.
 	// Those that are still crossing a link have slots of their own, as a link can be slow.
 	summing, crossing chan struct{}
+	digesting         sync.Map // its keys are the *digesting that are under way
 	workspace         workspace
+	compacting        chan struct{} // likewise, for each block that is being made
+	outOfRoom         atomic.Bool   // the disks had none for the last of those
+	turns             chan struct{} // see takeTurn
+
+	chunks  *chunkCache // see readahead.go
+	keys    *keyCache
+	stalled atomic.Int64 // see hurry.go
+
+	lastTarget atomic.Pointer[knownTarget]
 
 	made made // asks, and what stands in for files that cannot be read
 
 	learning learning
 
-	repairing singleflight.Group
-	life      context.Context // ends with Run
-	stop      context.CancelFunc
+	repairing, replying singleflight.Group
+	life                context.Context // ends with Run
+	stop                context.CancelFunc
 }
 
 // New returns a ledger, which works while Run does.
 func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	slots := max(background.Cores()/2, 2)
-	l := &Ledger{cfg: cfg, cluster: cluster, files: files, summing: make(chan struct{}, slots), crossing: make(chan struct{}, slots)}
+	l := &Ledger{cfg: cfg, cluster: cluster, summing: make(chan struct{}, slots), crossing: make(chan struct{}, slots)}
 	l.life, l.stop = context.WithCancel(context.Background())
+	l.turns, l.compacting = make(chan struct{}, min(slots+1, 6)), make(chan struct{}, slots/2)
+	l.files = newTieredFiles(files, l)
+	l.chunks = newChunkCache(max(cfg.MemoryBytes/8, chunkCacheBytes))
+	l.keys = &keyCache{limit: cmp.Or(cfg.MemoryBytes/4, chunkCacheBytes), byWindow: map[int64]map[string][]byte{}}
 	l.made.kept = lru.New[string, []byte](madeBytes)
 	l.workspace = newWorkspace(cfg.MemoryBytes)
 	l.learning.turn = make(chan struct{}, 1)
@@ -101,14 +129,16 @@ func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	return l
 }
 
-// Run follows the ledger until ctx ends. On one node at a time it also makes
-// roll-ups and removes what has expired.
+// Run follows the ledger until ctx ends, and does the work of the regions that this node owns.
 func (l *Ledger) Run(ctx context.Context) {
-	var keeper sync.WaitGroup
-	defer keeper.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	defer l.stop()
-	keeper.Go(func() { l.tendOrphans(ctx) })
-	keeper.Go(func() { l.cluster.Lead(ctx, "ledger", l.keep) })
+	tasks.Go(func() { l.tendOrphans(ctx) })
+	tasks.Go(func() { l.ownRegions(ctx) })
+	if l.cfg.Bucket != nil {
+		tasks.Go(func() { l.tendBucket(ctx) })
+	}
 	l.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
 		old := l.view.Load()
 		base := old
@@ -126,6 +156,15 @@ func (l *Ledger) Run(ctx context.Context) {
 // View returns the ledger with every change made before the call, on any node.
 // If it cannot be sure of that, the error is ErrUnavailable.
 func (l *Ledger) View(ctx context.Context) (*View, error) {
+	v, err := l.latest(ctx)
+	if err == nil {
+		err = l.checkBucketRead(v)
+	}
+	return v, err
+}
+
+// latest is View for a ledger that may have yet to read its bucket.
+func (l *Ledger) latest(ctx context.Context) (*View, error) {
 	wait, cancel := context.WithTimeout(ctx, syncLimit)
 	defer cancel()
 	tick, err := l.cluster.Get(wait, tickKey)
@@ -178,37 +217,8 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	return r.Hash, nil
 }
 
-// Summing reports whether this node is summing any model.
-func (l *Ledger) Summing() bool { return len(l.summing)+len(l.crossing) > 0 }
-
-// Elsewhere reports whether another node is a region's home.
-func (l *Ledger) Elsewhere(region string) bool {
-	v := l.Cached()
-	i, known := v.find(region)
-	homes := dealRegions(len(v.Regions), l.cluster.Known())
-	return known && homes != nil && homes[i].ID != l.cluster.Self().ID
-}
-
-// dealRegions returns each region's home, or nothing if no node is live. It deals the regions out to the
-// nodes in order, and those of a node that is away to the live ones that have the fewest.
-func dealRegions(regions int, nodes []coord.Member) []coord.Member {
-	live := slices.DeleteFunc(slices.Clone(nodes), func(m coord.Member) bool { return m.Session == "" })
-	if len(live) == 0 {
-		return nil
-	}
-	homes, dealt := make([]coord.Member, regions), map[string]int{}
-	for i := range homes {
-		homes[i] = nodes[i%len(nodes)]
-		dealt[homes[i].ID]++
-	}
-	for i := range homes {
-		if homes[i].Session == "" {
-			homes[i] = slices.MinFunc(live, func(a, b coord.Member) int { return dealt[a.ID] - dealt[b.ID] })
-			dealt[homes[i].ID]++
-		}
-	}
-	return homes
-}
+// Applying reports whether this node is summing any model.
+func (l *Ledger) Applying() bool { return len(l.summing)+len(l.crossing) > 0 }
 
 // Model returns a region's model by its hash.
 func (l *Ledger) Model(ctx context.Context, region, hash string) ([]byte, error) {
@@ -219,7 +229,7 @@ func (l *Ledger) Model(ctx context.Context, region, hash string) ([]byte, error)
 	for _, records := range [][]*Record{r.Records, r.Conflicts} {
 		for _, rec := range slices.Backward(records) {
 			if rec.ModelHash == hash && rec.Model.Name != "" {
-				return l.bareModel(ctx, rec.Model.Name)
+				return l.bareModel(ctx, rec.Model)
 			}
 		}
 	}
@@ -227,12 +237,12 @@ func (l *Ledger) Model(ctx context.Context, region, hash string) ([]byte, error)
 }
 
 // bareModel returns a stored model as its region sent it.
-func (l *Ledger) bareModel(ctx context.Context, name string) ([]byte, error) {
-	data, err := l.files.Get(ctx, name)
+func (l *Ledger) bareModel(ctx context.Context, f File) ([]byte, error) {
+	m, err := l.openModel(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	return model.Bare(data)
+	return l.ReadAt(ctx, f, 0, m.BareSize())
 }
 
 // region returns the latest state of a region, which may never have been heard of.
@@ -262,25 +272,24 @@ func (c *change) delete(kind, name string) {
 }
 
 func (c *change) deleteFile(f File) {
-	if f.Name != "" {
-		c.ops = append(c.ops, store.DeleteOp(f.Name))
+	for _, name := range f.parts() {
+		c.ops = append(c.ops, store.DeleteOp(name))
 	}
-}
-
-func (c *change) deleteRollup(u *Rollup) {
-	c.delete(kindRollup, u.id().String())
-	c.deleteFile(u.Sums)
 }
 
 func (l *Ledger) commit(ctx context.Context, c *change, conds ...coord.Cond) (bool, error) {
 	return l.cluster.Txn(ctx, conds, append(c.ops, coord.Put(tickKey, []byte{1}))...)
 }
 
-// edit commits a change to r's existing records or roll-ups, with a new
+// edit commits a change to r's existing records or blocks, with a new
 // horizon. It fails if there has been another since r was read.
 func (l *Ledger) edit(ctx context.Context, r *Region, c *change, h Horizon, conds ...coord.Cond) (bool, error) {
 	c.put(kindHorizon, "", h)
-	return l.commit(ctx, c, append(conds, coord.Unchanged(key(r.Name, kindHorizon, ""), r.horizonRev))...)
+	return l.commit(ctx, c, append(conds, r.sameHorizon())...)
 }
 
 func (r *Region) sameHead() coord.Cond { return coord.Unchanged(key(r.Name, kindHead, ""), r.headRev) }
+
+func (r *Region) sameHorizon() coord.Cond {
+	return coord.Unchanged(key(r.Name, kindHorizon, ""), r.horizonRev)
+}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -12,35 +11,71 @@ import (
 // spans while its region is rebuilt, and sends them afterwards. Those spans were acknowledged, so they must show.
 // They say nothing of the window's traffic, though, so it stays lost, and rates leave it out.
 
-// findLost sets r.lost and r.empty, from the region's records.
+// findLost sets r.lost and r.empty, from the region's records and from what was written down of those that are gone.
 func (r *Region) findLost() {
-	records := slices.DeleteFunc(slices.Clone(r.Records), func(rec *Record) bool { return rec.Lost == "" })
-	found := map[*Record][]time.Time{}
-	for _, second := range r.seconds {
-		for start := range second.starts {
-			rec := recordAt(records, start)
-			found[rec] = append(found[rec], start)
+	var all, found []*Record
+	add := func(rec *Record, from time.Time) {
+		if from = clock.Later(from, rec.Start); rec.Lost != "" && from.Before(rec.End) {
+			all = append(all, &Record{Start: from, End: rec.End, Length: rec.Length, Lost: rec.Lost, AppliedAt: rec.AppliedAt})
 		}
 	}
-	r.lost = withoutWindows(records, found)
-	r.empty = withoutWindows(r.lost, r.sharesIn(r.lost))
-}
-
-// withoutWindows returns what is left of runs of lost windows, without those that hold some times.
-func withoutWindows(runs []*Record, times map[*Record][]time.Time) (left []*Record) {
-	for _, run := range runs {
-		keep := func(from, to time.Time) {
-			if from.Before(to) {
-				left = append(left, &Record{Start: from, End: to, Length: run.Length, Lost: run.Lost})
+	for _, rec := range r.folded {
+		add(rec, time.Time{})
+	}
+	for _, rec := range r.Records {
+		add(rec, r.Horizon.Saved)
+	}
+	all = apart(all)
+	for _, second := range slices.Concat(r.seconds, r.foldedSeconds) {
+		for start := range second.starts {
+			if run := recordAt(all, start); run != nil {
+				found = append(found, run.windowOf(start))
 			}
 		}
-		from := run.Start
-		for _, t := range slices.SortedFunc(slices.Values(times[run]), time.Time.Compare) {
-			start, end := run.windowAt(t)
-			keep(from, start)
-			from = end
+	}
+	var blocks []*Record
+	for _, run := range r.pastRuns(pastLost, time.Time{}, r.Horizon.Folded) {
+		blocks = append(blocks, &Record{Start: run.Start, End: run.End, Length: r.windowLengthAt(run.Start), Lost: run.Reason.String(), AppliedAt: run.End})
+	}
+	r.lost = without(all, apart(found))
+	r.lost = apart(slices.Concat(r.lost, without(apart(blocks), r.lost)))
+	r.empty = without(r.lost, r.sharesIn(r.lost))
+}
+
+// apart sorts some runs of windows, and shortens those that overlap an earlier one.
+func apart(runs []*Record) (rest []*Record) {
+	slices.SortStableFunc(runs, func(a, b *Record) int { return a.Start.Compare(b.Start) })
+	var end time.Time
+	for _, run := range runs {
+		if run.End.After(end) {
+			rest, end = append(rest, run.part(clock.Later(run.Start, end), run.End)), run.End
 		}
-		keep(from, run.End)
+	}
+	return rest
+}
+
+// part returns a run of windows with other bounds.
+func (r *Record) part(from, to time.Time) *Record {
+	part := *r
+	part.Start, part.End = from, to
+	return &part
+}
+
+func (r *Record) windowOf(t time.Time) *Record { return r.part(r.windowAt(t)) }
+
+// without returns what is left of some runs of windows without some others. Each list is in order and apart.
+func without(runs, holes []*Record) (left []*Record) {
+	for _, run := range runs {
+		from := run.Start
+		for _, hole := range overlapping(holes, run.Start, run.End) {
+			if from.Before(hole.Start) {
+				left = append(left, run.part(from, hole.Start))
+			}
+			from = hole.End
+		}
+		if from.Before(run.End) {
+			left = append(left, run.part(from, run.End))
+		}
 	}
 	return left
 }
@@ -65,20 +100,26 @@ func (r *Region) AddsToLost(first, end time.Time) bool {
 		slices.ContainsFunc(r.Brought(first, end, r.lost[0].Start, r.Next), func(p Piece) bool { return slices.ContainsFunc(p.Windows(), isLost) })
 }
 
-// WithoutLost returns r with nothing in its lost windows.
+// WithoutLost returns r with nothing in its lost windows. A coarse step that is lost only in part keeps all its spans.
 func (r *Region) WithoutLost() *Region {
 	if !r.showsLost(r.lost, time.Time{}, r.Next) {
 		return r
 	}
 	rest := *r
-	rest.empty, rest.rollups = r.lost, maps.Clone(r.rollups)
-	maps.DeleteFunc(rest.rollups, func(_ rollupID, u *Rollup) bool { return r.showsLost(r.lost, u.Start, u.end()) })
+	rest.empty, rest.hidden = r.lost, without(r.lost, r.empty)
 	return &rest
 }
 
-// sharesIn returns, for each of some lost records, the windows in it that other models add to.
-func (r *Region) sharesIn(lost []*Record) map[*Record][]time.Time {
-	reached := map[*Record][]time.Time{}
+// sharesIn returns the windows of some lost runs that other models add to, in order and apart.
+func (r *Region) sharesIn(lost []*Record) (reached []*Record) {
+	if len(lost) == 0 {
+		return nil
+	}
+	for _, gap := range overlapping(lost, time.Time{}, r.Horizon.Folded) {
+		for _, run := range r.pastRuns(pastCounted, gap.Start, gap.End) {
+			reached = append(reached, &Record{Start: run.Start, End: run.End})
+		}
+	}
 	for _, rec := range r.models {
 		for _, gap := range lost[firstAfter(lost, rec.Oldest):] {
 			first := Floor(gap.Start, rec.Length) // a longer window may begin before the gap
@@ -87,12 +128,12 @@ func (r *Region) sharesIn(lost []*Record) map[*Record][]time.Time {
 			}
 			for share := range rec.Shares(first, gap.End) {
 				if r.Adds(rec, share.Window) {
-					reached[gap] = append(reached[gap], clock.Later(share.Window, gap.Start))
+					reached = append(reached, gap.windowOf(clock.Later(share.Window, gap.Start)))
 				}
 			}
 		}
 	}
-	return reached
+	return apart(reached)
 }
 
 // windowAt returns the window that holds t, in a record of lost windows. The first may be short,
@@ -126,7 +167,7 @@ func (r *Region) LostModels() (n int64) {
 // LastLoss returns when the center booked the last of those windows.
 func (r *Region) LastLoss() (t time.Time) {
 	for _, run := range r.lost {
-		t = clock.Later(t, r.Record(run.Start).AppliedAt)
+		t = clock.Later(t, run.AppliedAt)
 	}
 	return t
 }

@@ -1,16 +1,17 @@
 package ledger_test
 
 import (
+	"cmp"
 	"strings"
-	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 )
 
@@ -50,7 +51,7 @@ func TestSpansThatWereQueuedDuringARebuildShowInTheirWindows(t *testing.T) {
 }
 
 // Releases up to 732badbd left the spans of lost windows out of their roll-ups.
-func TestARollUpThatLacksALostWindowIsMadeAgain(t *testing.T) {
+func TestARollUpThatLacksALostWindowIsIgnoredAndDeleted(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		windows := make([]spool.Window, 13)
 		for i := range windows {
@@ -72,18 +73,17 @@ func TestARollUpThatLacksALostWindowIsMadeAgain(t *testing.T) {
 			}
 		}
 		check(1)
-		c.Disk.SetFault(func(op vfs.Op, _ string) error { // so that the keeper cannot make it again yet
-			if op == vfs.OpCreate {
-				return syscall.EIO
-			}
-			return nil
-		})
-		if err := c.Ledger.DateRollups(t.Context(), "r1"); err != nil {
+		time.Sleep(time.Millisecond) // the keeper now rests
+		m, err := model.Open(c.window(0, 0, 0, 0, 0, 0, 0, 0, 0, 0).Model)
+		if err = cmp.Or(err, c.Ledger.PlantRollup(t.Context(), "r1", at(0), 10*time.Minute, m)); err != nil {
 			t.Fatal(err)
 		}
-		check(9)
-		c.Disk.SetFault(nil)
-		time.Sleep(time.Minute)
 		check(1)
+		synctest.Wait()
+		files := c.Store.Stats().Files
+		time.Sleep(time.Minute)
+		if check(1); c.Ledger.Cached().Region("r1").Unused() > 0 || c.Store.Stats().Files != files-1 {
+			t.Error("the roll-up is still stored")
+		}
 	})
 }

@@ -4,46 +4,18 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/center/mark"
 )
 
 // After a restore or a recovery, a merged file without a name may be all that is left of some windows. It cannot be
-// taken apart, so it counts in the place of all records of its windows. No new merge may therefore cross its ends.
-
-// namelessMerges is what is known of such files.
-type namelessMerges struct {
-	ends       map[string][]time.Time // both of each file, by region
-	incomplete bool                   // a node is away, or cannot read a label
-}
-
-func (l *Ledger) namelessMerges(ctx context.Context, v *View) namelessMerges {
-	orphans, complete := l.files.OrphansSoFar(ctx, mergedKind+"/")
-	found := namelessMerges{map[string][]time.Time{}, !complete}
-	for _, o := range orphans {
-		if lab, err := readLabel(o.Label); err == nil && v.Region(lab.Region) != nil && !v.Region(lab.Region).outlives(lab) {
-			found.ends[lab.Region] = append(found.ends[lab.Region], lab.Entry.Start, lab.Entry.End())
-		}
-	}
-	return found
-}
-
-func (n namelessMerges) endAt(r *Region, t time.Time) bool {
-	return slices.ContainsFunc(n.ends[r.Name], t.Equal)
-}
-
-// awaitedFor returns a region's lost windows for which a file may yet turn up. Those that the region lost never had one.
-func (n namelessMerges) awaitedFor(r *Region) []*Record {
-	return slices.DeleteFunc(slices.Clone(r.lost), func(run *Record) bool { return !n.incomplete || mark.ReadLoss(run.Lost).Code != mark.LostAtCenter })
-}
+// taken apart, so it counts in the place of all records of its windows.
 
 // forgottenMerge returns the records and the second models in whose place a merged record's label should count, or nil.
 // Some of those windows must be lost, and all that counts for the others must be in its file.
 func (r *Region) forgottenMerge(lab label) []*Record {
 	from, to := lab.Entry.Start, lab.Entry.End()
-	if lab.Kind != mergedKind || !to.Before(r.Next) || r.Record(from) == nil || len(overlapping(r.lost, from, to)) == 0 {
+	if lab.Kind != mergedKind || !to.Before(r.Next) || r.Record(from) == nil || from.Before(r.Horizon.Folded) || len(overlapping(r.lost, from, to)) == 0 {
 		return nil
 	}
 	seconds := slices.DeleteFunc(slices.Clone(r.seconds), func(rec *Record) bool { return !rec.Start.Before(to) || !rec.End.After(from) })
@@ -70,7 +42,7 @@ func (l *Ledger) mergeAgain(ctx context.Context, r *Region, w *orphanFiles) erro
 	if len(all) > len(run) || slices.ContainsFunc(run, (*Record).gap) {
 		kept, _ := r.notesOf(run) // they may speak of a longer gap
 		a.Notes = slices.Concat(a.Notes, kept)
-		if rec.Joins != nil && slices.ContainsFunc(all, (*Record).hasEnds) { // a later record may have joined some of these calls again
+		if rec.Joins != nil && slices.ContainsFunc(all, (*Record).HasEnds) { // a later record may have joined some of these calls again
 			a.Notes, rec.Joins = slices.Concat(a.Notes, lostJoins(rec.Joins)), nil
 		}
 	}
@@ -88,9 +60,27 @@ func (l *Ledger) mergeAgain(ctx context.Context, r *Region, w *orphanFiles) erro
 	for _, second := range all[len(run):] {
 		c.replace(kindConflict, second, nil)
 	}
-	r.dropRollups(c, &reach, func(*Rollup) bool { return true })
+	r.dropBlocks(c, &reach, false)
 	h.Models = clock.Later(h.Models, rec.due())
 	h.Repairs++
 	_, err := l.edit(ctx, r, c, h, r.sameHead())
 	return err
+}
+
+// replacing returns the transaction that puts an arrival's record, with some notes, in the place of a run.
+func (r *Region) replacing(run []*Record, a *arrival, all notes) *change {
+	c, rec := &change{r.Name, slices.Clone(a.files)}, a.record
+	c.replace(kindWindow, run[0], rec)
+	for _, old := range run[1:] {
+		c.replace(kindWindow, old, nil)
+	}
+	_, names := r.notesOf(run)
+	if len(all) > 0 {
+		c.put(kindNotes, rec.Hash, all)
+		names = slices.DeleteFunc(names, func(name string) bool { return name == rec.Hash })
+	}
+	for _, name := range names {
+		c.delete(kindNotes, name)
+	}
+	return c
 }

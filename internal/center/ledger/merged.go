@@ -1,19 +1,18 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
-	"tracefold/internal/center/mark"
 )
 
-// Merged is what else a record has that stands for a run of applied windows. See merge.go.
+// Once it had 262,144 records, release 1672ed94 merged the oldest: a run of windows got one record, one file of sums and one of
+// joins, in which every row kept its window. Nothing makes such records now. They answer until their windows are folded.
+
+// Merged is what else such a record has.
 type Merged struct {
 	// Members has what each window's own record said of it alone, compressed.
 	Members []byte
@@ -31,31 +30,10 @@ type member struct {
 
 func shortHash(hash string) uint32 { return uint32(xxh3.HashString(hash)) }
 
-// appendMembers adds the record's windows to a list of members that is not compressed yet.
-func (r *Record) appendMembers(b []byte) []byte {
-	if r.Merged != nil {
-		b, _ = labelDecoder.DecodeAll(r.Merged.Members, b) // the record's checksum covers them
-		return b
-	}
-	var marks []byte
-	if len(r.BadClocks) > 0 || !r.Forgotten.IsZero() {
-		marks = binary.AppendVarint(marks, int64(clock.Later(r.Forgotten, r.Oldest).Sub(r.Oldest)))
-		marks = binary.AppendVarint(binary.AppendVarint(marks, int64(r.Oldest.Sub(r.Start))), int64(r.Newest.Sub(r.Start)))
-		marks = binary.AppendUvarint(codec.AppendBytes(marks, r.Packed), uint64(len(r.BadWindows)))
-		for _, run := range r.BadWindows {
-			marks = binary.AppendVarint(binary.AppendVarint(marks, run[0]-r.Start.Unix()), run[1]-r.Start.Unix())
-		}
-		for _, name := range r.BadClocks {
-			marks = codec.AppendBytes(marks, name)
-		}
-	}
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(shortHash(r.Hash))), uint64(r.LinkBytes))
-	return codec.AppendBytes(binary.AppendVarint(b, r.AppliedAt.Sub(r.End).Milliseconds()), marks)
-}
-
 // members yields the windows of a merged record.
 func (r *Record) members(yield func(*member) bool) {
-	for in, start := codec.NewReader(r.appendMembers(nil)), r.Start; in.Len() > 0 && in.Err() == nil; start = start.Add(r.Length) {
+	list, _ := labelDecoder.DecodeAll(r.Merged.Members, nil) // the record's checksum covers them
+	for in, start := codec.NewReader(list), r.Start; in.Len() > 0 && in.Err() == nil; start = start.Add(r.Length) {
 		m := &member{Record{Start: start, End: start.Add(r.Length), Length: r.Length, With: r.With}, uint32(in.Uvarint())}
 		m.LinkBytes, m.AppliedAt = int64(in.Uvarint()), m.End.Add(time.Duration(in.Varint())*time.Millisecond)
 		if marks := codec.NewReader(in.Bytes()); marks.Len() > 0 {
@@ -105,7 +83,7 @@ func (r *Record) withEnds() *Record {
 	switch {
 	case r.Merged != nil:
 		return r.Merged.Ends
-	case r.hasEnds():
+	case r.HasEnds():
 		return r
 	}
 	return nil
@@ -118,7 +96,7 @@ func (r *Record) starts(yield func(time.Time) bool) {
 	}
 }
 
-// joinsSettled returns the time after which a roll-up's Through must be, for it to have the record's Joins.
+// joinsSettled returns the time after which a block's Through must be, for it to have the record's Joins.
 func (r *Record) joinsSettled() time.Time {
 	if r.Merged != nil {
 		return r.delivered()
@@ -132,46 +110,4 @@ func (r *Region) mergedTo() (t time.Time) {
 		t = r.merged[n-1].End
 	}
 	return t
-}
-
-// overlapping returns those of some records, which are in order, whose own windows overlap a range.
-func overlapping(records []*Record, from, to time.Time) []*Record {
-	return within(records[firstAfter(records, from):], time.Time{}, to)
-}
-
-// unrejoined returns the times in which r lacks the calls that a salvage could not join again, as one end was in a merged record.
-func (v *View) unrejoined(r *Region) Period {
-	p := r.Salvaged
-	for _, other := range v.Regions {
-		p.To = clock.Later(p.To, other.Salvaged.To)
-	}
-	return p
-}
-
-// withoutKeys returns the times around a range in which r's windows with cut calls may lack some for good, since records were merged.
-func (v *View) withoutKeys(r *Region, from, to time.Time) (causes []Range) {
-	add := func(p Period) {
-		if p.From.Before(p.To) && p.From.Before(to.Add(r.reach())) && p.To.After(from.Add(-r.reach())) {
-			causes = append(causes, Range{Start: p.From.Add(-r.reach()), End: p.To.Add(r.reach()), Reason: mark.KeysMerged.Reason()})
-		}
-	}
-	add(v.unrejoined(r))
-	for _, other := range v.Regions {
-		for _, rec := range other.merged {
-			add(rec.Merged.Unjoined)
-		}
-	}
-	slices.SortFunc(causes, mark.Compare)
-	return mark.Join(causes)
-}
-
-// with returns the period that spans both. One that is empty adds nothing.
-func (p Period) with(q Period) Period {
-	switch {
-	case !q.From.Before(q.To):
-		return p
-	case !p.From.Before(p.To):
-		return q
-	}
-	return Period{clock.Earlier(p.From, q.From), clock.Later(p.To, q.To)}
 }

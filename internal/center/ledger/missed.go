@@ -77,7 +77,7 @@ func (r *Region) missedKeys(askers []asker, window time.Time, near mark.Code) (m
 func (v *View) missedWindows(r *Region) (ms missed) {
 	for _, rec := range r.unjoined(r) {
 		for _, other := range v.Regions {
-			if rec.asks() && other.Horizon.Sums.After(clock.Later(other.First, rec.Start.Add(-stitch.Reach))) {
+			if rec.asks() && other.recordsFrom().After(clock.Later(other.First, rec.Start.Add(-stitch.Reach))) {
 				ms = ms.with(missedRun(other.Name, r.Name, rec.Oldest, rec.Newest.Add(rec.Length), mark.WindowsGone), 0)
 			}
 		}

@@ -27,7 +27,7 @@ func (l *Ledger) mendOldJoins(ctx context.Context, r *Region, c *change, host *R
 		}
 	}
 	if again.exact {
-		r.dropRollups(c, *lost, func(u *Rollup) bool { return !u.Profiles }) // the remainder may stand for other lost files too
+		r.dropBlocks(c, *lost, false) // the remainder may stand for other lost files too
 		c.ops, *lost = append(c.ops, again.staged.ops...), again.joins
 	}
 	return again.exact, nil
@@ -55,7 +55,7 @@ func (l *Ledger) makeRemainder(ctx context.Context, v *View, r *Region, host, lo
 	for _, run := range r.runsOf(has) {
 		whole, ok, err := l.joinAnew(ctx, v, r, run, wanted)
 		if err == nil && whole.Data != nil {
-			err = rest.Add(sums.Source{File: whole, Keep: wanted})
+			err = addFile(rest.Add, whole, wanted)
 		}
 		if err != nil || !ok {
 			return err
@@ -72,7 +72,7 @@ func (l *Ledger) makeRemainder(ctx context.Context, v *View, r *Region, host, lo
 			}
 			if err == nil {
 				keep := func(window time.Time) bool { return wanted(window) && r.Adds(joins, window) }
-				err = rest.Subtract(sums.Source{File: sums.File{Data: data, IndexBytes: joins.Sums.IndexBytes}, Keep: keep})
+				err = addFile(rest.Subtract, sums.File{Data: data, IndexBytes: joins.Sums.IndexBytes}, keep)
 			}
 			if err != nil {
 				return err
@@ -85,6 +85,14 @@ func (l *Ledger) makeRemainder(ctx context.Context, v *View, r *Region, host, lo
 		again.joins.AppliedAt = lost.AppliedAt
 	}
 	return err
+}
+
+func addFile(add func(sums.Source) error, f sums.File, keep func(time.Time) bool) error {
+	s, err := f.Source(keep)
+	if err != nil {
+		return err
+	}
+	return add(s)
 }
 
 // runsOf returns the times in which the models came that match. Models that are near each other share a run.

@@ -17,9 +17,9 @@ func TestAnAnswerForAnEarlierWindowTakesNoWindowFromAGraph(t *testing.T) {
 	}
 	r.withheld, r.joined, r.asked = r.Records, joinedUpTo{"r1": at(3)}, asked{Cursor: link.Cursor{"r1": at(3)}, Answers: 1}
 	r.Records[1].LastAnswer = 1
-	v := &View{Regions: []*Region{r}}
 	require := func(joined, once int) {
 		t.Helper()
+		v := &View{Regions: []*Region{r}}
 		if !v.Joined(r).Equal(at(joined)) || !v.OnceJoined(r).Equal(at(once)) {
 			t.Errorf("joined until %v, and once until %v", v.Joined(r), v.OnceJoined(r))
 		}

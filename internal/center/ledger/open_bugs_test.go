@@ -106,6 +106,10 @@ func TestASecondModelsCallsAreJoined(t *testing.T) {
 
 // answer does a round for a region that has one window's reserve.
 func (c center) answer(region string, w spool.Window) {
+	must(c.t, c.Ledger.Reply(c.t.Context(), region, c.replyOf(region, w)))
+}
+
+func (c center) replyOf(region string, w spool.Window) *link.Reply {
 	round, err := c.Ledger.Round(c.t.Context(), region)
 	must(c.t, err)
 	reply := &link.Reply{From: round.From, To: round.To}
@@ -119,7 +123,7 @@ func (c center) answer(region string, w spool.Window) {
 			reply.Answers = append(reply.Answers, link.Answer{Window: w.Start, ModelHash: spool.Hash(w.Model), Anchors: anchors})
 		}
 	}
-	must(c.t, c.Ledger.Reply(c.t.Context(), region, reply))
+	return reply
 }
 
 func TestOtherRegionsAreAskedForASecondModelsCallers(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// A call is missing only where a fragment has found no parent. The keeper counts those by window. So what
+// A call is missing only where a fragment has found no parent. The region's owner counts those by window. So what
 // may have kept a parent away, anywhere in reach, marks the windows that have such fragments, and no others.
 
 // unpackOrphans adds a Record's Orphans to some counts, which are by window in Unix milliseconds.
@@ -68,7 +68,7 @@ func (r *Region) WithOrphans(from, to time.Time) (orphaned, exposed []time.Time)
 			exposed = append(exposed, window)
 		}
 	}
-	return orphaned, exposed
+	return r.withPast(pastOrphaned, from, to, orphaned), r.withPast(pastExposed, from, to, exposed)
 }
 
 // Misplaced returns the runs of r's windows in an aligned range whose trees may have a span under the wrong parent.
@@ -88,14 +88,14 @@ func (r *Region) Misnested(from, to time.Time) (windows []time.Time) {
 			windows = append(windows, window)
 		}
 	}
-	return windows
+	return r.withPast(pastMisnested, from, to, windows)
 }
 
 // Unnested returns the windows in a range that may count a request twice. They have a request that may be nested in a
 // span which could not be looked up, because its span index or its model was gone.
 func (r *Region) Unnested(from, to time.Time) (windows []time.Time) {
 	if len(r.asked.Missed) == 0 {
-		return nil
+		return r.withPast(pastUnnested, from, to, nil)
 	}
 	for window, o := range r.orphans(from, to) {
 		covers := func(m Range) bool {
@@ -108,7 +108,7 @@ func (r *Region) Unnested(from, to time.Time) (windows []time.Time) {
 			windows = append(windows, window)
 		}
 	}
-	return windows
+	return r.withPast(pastUnnested, from, to, windows)
 }
 
 // orphaned returns the runs of r's windows in an aligned range with fragments that may lack a parent from one of some regions.

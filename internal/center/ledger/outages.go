@@ -41,6 +41,9 @@ func (b *transaction) noteLateSpans(name string, outage spool.Note) {
 	}
 }
 
+// habitsWithin is how far back the models are read for that.
+const habitsWithin = 2 * time.Hour
+
 // wholeModels returns the last records before a time whose windows had no outage, and the outages that their late spans may be from.
 func (b *transaction) wholeModels(before time.Time) (whole []*Record, outages spool.Times) {
 	add := func(why mark.Code, from, to time.Time) {
@@ -61,7 +64,7 @@ func (b *transaction) wholeModels(before time.Time) (whole []*Record, outages sp
 		}
 	}
 	for _, rec := range slices.Backward(records) {
-		if rec.Merged != nil || len(whole) > 0 && whole[0].Start.Sub(rec.Start) > mergeAfter {
+		if rec.Merged != nil || len(whole) > 0 && whole[0].Start.Sub(rec.Start) > habitsWithin {
 			break
 		}
 		if rec.Lost == "" && !outages.Overlaps(timesOf([]time.Time{rec.Start}, rec.Length)) {

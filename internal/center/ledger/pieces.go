@@ -1,42 +1,87 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/codec"
 )
-
-// rollupLengths are the lengths of roll-ups, the longest first.
-var rollupLengths = []time.Duration{time.Hour, 10 * time.Minute}
 
 // Piece is the part of a sums file that belongs in an answer.
 type Piece struct {
-	Sums   File
-	Record *Record // nil for a roll-up
+	Sums    File
+	Record  *Record // nil for a block
+	OfJoins bool    // the Record has what joins changed
 
-	windows []time.Time // sorted; nil for a roll-up
+	// A block answers for [From, To): with its totals, or if ByStep is set, with the steps that start in that range.
+	From, To time.Time
+	ByStep   bool
+	Step     time.Duration // the length of a block's steps, or of its windows if it has those
+
+	windows []time.Time // of a Record; sorted
+	steps   []time.Time // the Date of each of those, or nil if those are the same
 }
 
-// Keep reports whether the file's rows of a window belong in the answer.
+// Keep reports whether the file's rows of a window, or of a step, belong in the answer.
 func (p *Piece) Keep(window time.Time) bool {
+	if p.Record == nil {
+		return !p.ByStep || !window.Before(p.From) && window.Before(p.To)
+	}
 	_, ok := slices.BinarySearchFunc(p.windows, window, time.Time.Compare)
-	return ok || p.Record == nil
+	return ok
+}
+
+// Date returns the time at which the rows of a kept window count. That is the window's start, unless they came
+// so late that only a longer step is kept of that time. They then count at its start, as they will once a block has them.
+func (p *Piece) Date(window time.Time) time.Time {
+	if p.steps == nil {
+		return window
+	}
+	i, _ := slices.BinarySearchFunc(p.windows, window, time.Time.Compare)
+	return p.steps[i]
 }
 
 // Windows returns the windows to keep of a record's piece, in order.
 func (p *Piece) Windows() []time.Time { return p.windows }
 
-// Pieces returns the sums that add up to the windows shown in an aligned range,
-// with every span in exactly one. It uses the roll-ups whose length divides
-// step: all of them if step is 0, and none if it is 1.
-func (r *Region) Pieces(from, to time.Time, step time.Duration) []Piece {
-	return r.pieces(from, to, step, time.Time{})
+// AppendKey appends bytes that only pieces with the same rows have.
+func (p *Piece) AppendKey(key []byte) []byte {
+	times := slices.Concat(p.windows, p.steps)
+	if p.ByStep {
+		times = []time.Time{p.From, p.To}
+	}
+	key = binary.AppendUvarint(codec.AppendBytes(key, p.Sums.Name), uint64(len(times)))
+	for _, t := range times {
+		key = binary.AppendVarint(key, t.UnixNano())
+	}
+	return key
 }
 
-// JoinedPieces is Pieces with what joins have changed: the calls between models, and which spans are nested.
+// Pieces returns the sums that add up to the windows shown in an aligned range, with every span in exactly one.
+// Their rows tell steps of some length apart, as far as those are kept: a step of 0 is the whole range, and one of 1 is a window.
+// With a step of 1, only folded windows come from blocks. A block always has what joins changed.
+func (r *Region) Pieces(from, to time.Time, step time.Duration) []Piece {
+	inBlocks := to
+	if step == 1 {
+		inBlocks = clock.Earlier(to, r.Horizon.Folded)
+	}
+	return r.around(planner{Region: r, step: step}.plan(from, inBlocks), from, to, time.Time{})
+}
+
+// JoinedPieces is Pieces with what joins have changed: the calls between models, and which spans are nested. It uses blocks for any step.
 func (r *Region) JoinedPieces(from, to time.Time, step time.Duration) []Piece {
-	return r.pieces(from, to, step, r.Next.Add(1))
+	return r.around(planner{Region: r, step: step}.plan(from, to), from, to, r.Next.Add(1))
+}
+
+// RecordPieces is JoinedPieces without blocks, so its pieces stay the same while those are made.
+// It reports false if some of the range's windows have no records any more.
+func (r *Region) RecordPieces(from, to time.Time) ([]Piece, bool) {
+	if from.Before(r.Horizon.Folded) {
+		return nil, false
+	}
+	return r.around(nil, from, to, r.Next.Add(1)), true
 }
 
 // EarlyPieces returns what the delivered models and their joins have of those windows of an aligned range that are still to come.
@@ -49,41 +94,41 @@ func (r *Region) EarlyPieces(from, to time.Time) []Piece {
 	return later.around(nil, from, to, r.Next.Add(1))
 }
 
-// ProfilePieces is Pieces for profiles. A piece is a roll-up of them, or else its Record's model.
-func (r *Region) ProfilePieces(from, to time.Time) []Piece {
-	from = clock.Later(from, r.horizon(true))
-	pieces := r.around(r.cover(from, to, 0, true), from, to, time.Time{})
+// DetailPieces is Pieces for profiles and counts by value, in a range from AlignDetails. A piece is a block of details, or else its Record's model.
+func (r *Region) DetailPieces(from, to time.Time, step time.Duration) []Piece {
+	from = clock.Later(from, r.DetailsFrom())
+	pieces := r.around(planner{Region: r, details: true, step: step}.plan(from, to), from, to, time.Time{})
 	return slices.DeleteFunc(pieces, func(p Piece) bool { return p.Record != nil && p.Record.Model.Name == "" })
 }
 
 // Brought returns what the models of the windows in [first, end) add to the windows shown
 // in an aligned range. That includes what was joined while each was the newest, or Ahead of it, and second models.
 func (r *Region) Brought(first, end, from, to time.Time) (pieces []Piece) {
-	add := func(rec *Record) {
+	add := func(rec *Record, ofJoins bool) {
 		var windows []time.Time
 		for share := range r.shares(rec, from, to) {
 			windows = append(windows, share.Window)
 		}
 		if len(windows) > 0 {
-			pieces = append(pieces, Piece{rec.Sums, rec, windows})
+			pieces = append(pieces, Piece{Sums: rec.Sums, Record: rec, OfJoins: ofJoins, windows: windows})
 		}
 	}
 	for _, rec := range r.Records[firstAfter(r.Records, first):firstAfter(r.Records, clock.Later(first, end))] {
 		if rec.Merged != nil { // it no longer tells its models apart
 			continue
 		}
-		if add(rec); rec.Joins != nil {
-			add(rec.Joins)
+		if add(rec, false); rec.Joins != nil {
+			add(rec.Joins, true)
 		}
 	}
 	for _, rec := range r.Records[firstAfter(r.Records, first.Add(-1)):] {
 		if rec.Ahead != nil && rec.End.Before(end) {
-			add(rec.Ahead)
+			add(rec.Ahead, true)
 		}
 	}
 	for _, rec := range r.seconds {
 		if !rec.With.Before(first) && rec.With.Before(end) {
-			add(rec)
+			add(rec, false)
 		}
 	}
 	return pieces
@@ -109,44 +154,10 @@ func (r *Region) horizon(models bool) time.Time {
 	return r.Horizon.Sums
 }
 
-// pieces adds the Joins of the records that end before joinsBefore.
-func (r *Region) pieces(from, to time.Time, step time.Duration, joinsBefore time.Time) []Piece {
-	return r.around(r.cover(from, to, step, false), from, to, joinsBefore)
-}
-
-// around returns some roll-ups of a range, and the records' pieces that they lack.
-func (r *Region) around(rollups []*Rollup, from, to, joinsBefore time.Time) []Piece {
-	var pieces []Piece
-	for _, u := range rollups {
-		pieces = append(pieces, Piece{Sums: u.Sums})
-	}
-	add := func(rec *Record, settled time.Time) { // it is in the roll-ups through any later time
-		var windows []time.Time
-		for share := range r.shares(rec, from, to) {
-			i, found := slices.BinarySearchFunc(rollups, share.Window, (*Rollup).compare)
-			if rolledUp := found && settled.Before(rollups[i].Through); !rolledUp {
-				windows = append(windows, share.Window)
-			}
-		}
-		if len(windows) > 0 {
-			pieces = append(pieces, Piece{rec.Sums, rec, windows})
-		}
-	}
-	for _, rec := range r.models {
-		add(rec, rec.delivered())
-		for _, joins := range [...]*Record{rec.Joins, rec.Ahead} {
-			if joins != nil && rec.End.Before(joinsBefore) {
-				add(joins, rec.joinsSettled())
-			}
-		}
-	}
-	return pieces
-}
-
 // Holding returns the records whose models are kept and have data for a window
 // in [from, to), whether or not that window is shown.
 func (r *Region) Holding(from, to time.Time) (records []*Record) {
-	for _, rec := range r.models {
+	for _, rec := range r.touching(from, to) {
 		for range rec.Shares(from, to) {
 			if rec.Model.Name != "" {
 				records = append(records, rec)
@@ -155,48 +166,4 @@ func (r *Region) Holding(from, to time.Time) (records []*Record) {
 		}
 	}
 	return records
-}
-
-// cover returns, in order, the fewest roll-ups that cover the most of a range.
-func (r *Region) cover(from, to time.Time, step time.Duration, profiles bool) []*Rollup {
-	from, to = clock.Later(from, r.horizon(profiles)), clock.Earlier(to, r.Next)
-	var all, chosen []*Rollup
-	for _, u := range r.rollups {
-		if u.Profiles == profiles && !u.TooLarge && step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) && !r.outdated(u) && !r.spansADrop(u) {
-			all = append(all, u)
-		}
-	}
-	slices.SortFunc(all, func(a, b *Rollup) int {
-		if a.Start.Equal(b.Start) {
-			return int(b.Length/time.Second - a.Length/time.Second)
-		}
-		return a.Start.Compare(b.Start)
-	})
-	for _, u := range all {
-		if !u.Start.Before(from) {
-			chosen, from = append(chosen, u), u.end()
-		}
-	}
-	return chosen
-}
-
-// spansADrop reports whether only some of a roll-up's windows may have a dropped key. Its rows have one time, so queries would hide it in all.
-func (r *Region) spansADrop(u *Rollup) bool {
-	for _, from := range r.dropped {
-		if from.After(u.Start) && from.Before(u.end()) {
-			return true
-		}
-	}
-	return false
-}
-
-// compare is 0 if u covers t.
-func (u *Rollup) compare(t time.Time) int {
-	switch {
-	case u.Start.After(t):
-		return 1
-	case u.end().After(t):
-		return 0
-	}
-	return -1
 }

@@ -57,7 +57,7 @@ func (c center) expectProfile(n, files int) {
 			want += uint64(1000 + i*i)
 		}
 	}
-	if read := len(c.Ledger.Cached().Region("r1").ProfilePieces(at(0), at(n))); got != want || read != files {
+	if read := len(c.Ledger.Cached().Region("r1").DetailPieces(at(0), at(n), 0)); got != want || read != files {
 		c.t.Errorf("%d samples from %d files, want %d from %d", got, read, want, files)
 	}
 }

@@ -1,14 +1,32 @@
-// Package ledger is the center's record of what every region has delivered. It
-// applies each window once and in order, and keeps the models, their sums and
-// roll-ups in the store. Its state is in etcd, and every node follows it in
-// memory. See docs/internals/formats/ledger.md.
+// Package ledger is the center's record of what every region has delivered. For each window it stores the model and its
+// sums, and writes a Record that names those files (deliver.go, transaction.go). In the background, one node for each
+// region joins its calls with other models' (joins.go), compacts its windows into blocks (compact.go, fold.go) and
+// deletes what is too old (retention.go). docs/internals/formats/ledger.md has the formats.
+//
+// # Invariants
+//
+//   - A region's windows are applied once and in order, by a compare-and-swap on its next window. A repeat is ignored,
+//     and a gap is recorded as lost.
+//   - A window is confirmed to its region only after its files are stored and its record is committed.
+//   - Stored files never change. Late spans and joins add files, so a window's figures are the total of all the files
+//     that have spans of it.
+//   - A View never changes either, so a query that holds one sees one state of the ledger.
+//
+// # After a crash
+//
+// The records are in etcd and the files in the replicated store. Each node follows the records in memory, and reads them
+// again when it starts. If etcd's data is lost, the ledger is rebuilt from the labels on the stored files (salvage.go,
+// salvageblocks.go), or from a bucket (upload.go).
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -20,7 +38,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 6, Oldest: 1}
+var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 7, Oldest: 1}
 
 // A key is ledger/region/<region>/<kind>/<name>.
 const (
@@ -35,7 +53,10 @@ const (
 	kindHeartbeat = "pulse"
 	kindWindow    = "window"
 	kindConflict  = "conflict"
-	kindRollup    = "rollup"
+	kindBlock     = "block"
+	kindPast      = "past"
+	kindUnused    = "unused"
+	kindRollup    = "rollup" // of releases up to 1672ed94
 	kindJoined    = "joined"
 	kindAsked     = "asked"
 	kindTaken     = "taken"
@@ -84,6 +105,8 @@ type Head struct {
 
 	// Salvaged ends with the last merged record that was salvaged. It begins where joins that were lost with etcd's data may have added.
 	Salvaged Period `json:",omitzero"`
+	// Reapplied is the end of the last window that was applied again from its stored files.
+	Reapplied time.Time `json:",omitzero"`
 
 	// Unread is that of the last entry. It is nil if that was of version 1.
 	Unread   *time.Time      `json:",omitempty"`
@@ -91,11 +114,25 @@ type Head struct {
 }
 
 // Horizon is how far back a region's data is kept. Every change to existing
-// records or to roll-ups rewrites it, and depends on its revision.
+// records or to blocks rewrites it, and depends on its revision.
 type Horizon struct {
-	Sums    time.Time `json:",omitzero"`  // earlier windows are expired
-	Models  time.Time `json:",omitzero"`  // earlier windows have sums only
-	Repairs int       `json:",omitempty"` // files that were found lost
+	Sums     time.Time `json:",omitzero"`  // earlier windows are expired
+	Models   time.Time `json:",omitzero"`  // earlier windows have sums only
+	Repairs  int       `json:",omitempty"` // files that were found lost
+	Repaired time.Time `json:",omitzero"`  // when the last of those was
+
+	// Details is the time before which profiles and counts by value have expired. If it is zero, they go with the models.
+	Details time.Time `json:",omitzero"`
+	// ModelsSoon tells compaction that earlier models are about to expire.
+	ModelsSoon time.Time `json:",omitzero"`
+	// These three follow each other; see fold.go. Blocks answer for the windows before Folded. What the records said of those
+	// before Saved has been written down, and is in the Checkpoint too. The records before Deleted are gone.
+	Folded, Saved, Deleted time.Time `json:",omitzero"`
+	// FoldedWith is the window that was next when Folded last moved.
+	FoldedWith time.Time `json:",omitzero"`
+	Checkpoint File      `json:",omitzero"`
+	// Recovered is set once the ledger has been brought up to a checkpoint.
+	Recovered recovery `json:",omitzero"`
 }
 
 // Heartbeat is a region's last heartbeat.
@@ -121,6 +158,7 @@ type File struct {
 	Callees, Callers int64 `json:",omitempty"` // see sums.File
 	Pools            int64 `json:"Decks,omitempty"`
 	LabelBytes       int64 `json:",omitempty"` // stored with it
+	PartBytes        int64 `json:",omitempty"` // if it is a block in several parts; see parts.go
 }
 
 func (f File) stored() int64 { return f.Bytes + f.LabelBytes }
@@ -151,6 +189,10 @@ type Record struct {
 	Newest time.Time `json:",omitzero"`
 	Packed []byte    `json:",omitempty"`
 
+	// Full is the model's whole file for a while after CutAt, when Model became lean. See lean.go.
+	Full  File      `json:",omitzero"`
+	CutAt time.Time `json:",omitzero"`
+
 	Merged *Merged `json:",omitempty"`
 
 	// Trimmed means that the window has expired, and Sums has only the early spans that it brought for later ones.
@@ -171,6 +213,8 @@ type Record struct {
 	ReplaysFrom time.Time `json:",omitzero"`
 	// With is set for a second model that counts. It is the window that was next when the model came.
 	With time.Time `json:",omitzero"`
+	// Counted is set for a second model that turned up in stored files. It is the window with which it had come before the ledger lost it.
+	Counted time.Time `json:",omitzero"`
 	// LeftBy is the model's writers, if it has only what they left before its sealer started. A second model can count in place of such a one.
 	LeftBy []string `json:",omitempty"`
 	Succession
@@ -191,7 +235,7 @@ type Record struct {
 	Withheld bool `json:",omitempty"`
 	Answered
 	Later Answered `json:",omitzero"`
-	// Parents has those that the keeper found for the model's claims.
+	// Parents has those that the region's owner found for the model's claims.
 	Parents File `json:",omitzero"`
 	// Retained is the model once it has expired, and SpanIndex its span index if the region passed it on. Both stay only while joins may need them.
 	Retained  File `json:"Held,omitzero"`
@@ -209,7 +253,8 @@ type Record struct {
 	// Progress is how far the region's joins had come after the last of those steps. See rejoin.go.
 	Progress []byte `json:",omitempty"`
 
-	name string // in its key; names sort by Start
+	name                  string        // in its key; names sort by Start
+	reachBack, reachAhead time.Duration // how far from Start it has data
 }
 
 // Share is a model's share of one window.
@@ -270,7 +315,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return append([]File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Later.Anchors, r.Later.Answers, r.Retained, r.SpanIndex, r.Parents}, r.Joins.partFiles()...)
+	return append([]File{r.Model, r.Full, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Later.Anchors, r.Later.Answers, r.Retained, r.SpanIndex, r.Parents}, r.Joins.partFiles()...)
 }
 
 // due is the time up to which a region's windows expire with the record.
@@ -280,37 +325,6 @@ func (r *Record) due() time.Time {
 	}
 	return clock.Earlier(r.lastUse(), r.End.Add(r.Length))
 }
-
-// Rollup is the sums of the windows that start in [Start, Start+Length), from
-// the models of the windows before Through, and the Joins of all but the last of them.
-type Rollup struct {
-	Start   time.Time
-	Length  time.Duration
-	Through time.Time
-	Sums    File
-	// Profiles means that it has the models' profiles in place of their sums. It expires with the models.
-	Profiles bool `json:",omitempty"`
-	// WithLost means that it has the spans of windows whose own model is lost. Releases up to 732badbd left those out.
-	WithLost bool `json:",omitempty"`
-	// Replaced is how often models with data for it had begun or ceased to count.
-	Replaced int `json:",omitempty"`
-	// TooLarge means that it has no file, as none could hold it. Queries read its pieces.
-	TooLarge bool `json:",omitempty"`
-}
-
-func (u *Rollup) end() time.Time { return u.Start.Add(u.Length) }
-
-func (u *Rollup) id() rollupID { return rollupID{u.Start.UnixNano(), u.Length, u.Profiles} }
-
-type rollupID struct {
-	start    int64
-	length   time.Duration
-	profiles bool
-}
-
-const rollupName = "%020d-%d-%t"
-
-func (id rollupID) String() string { return fmt.Sprintf(rollupName, id.start, id.length, id.profiles) }
 
 // notes is reasons for which windows are incomplete for good.
 type notes []spool.Note
@@ -329,3 +343,50 @@ func Floor(t time.Time, d time.Duration) time.Time {
 
 // Ceil returns the first multiple of d since the Unix epoch that is not before t.
 func Ceil(t time.Time, d time.Duration) time.Time { return Floor(t.Add(d-1), d) }
+
+// summaries sorts some shares, and adds them up by window.
+func summaries(shares []Share) (windows []model.WindowSummary) {
+	slices.SortFunc(shares, func(a, b Share) int { return a.Window.Compare(b.Window) })
+	for _, share := range shares {
+		if len(windows) == 0 || !windows[len(windows)-1].Start.Equal(share.Window) {
+			windows = append(windows, model.WindowSummary{Start: share.Window})
+		}
+		w := &windows[len(windows)-1]
+		if w.Spans += share.Spans; share.Coarsened {
+			w.Coarsened = make([]model.Coarsened, 1)
+		}
+	}
+	return windows
+}
+
+// allJoins returns the Joins and the Ahead of some records.
+func allJoins(records []*Record) (all []*Record) {
+	for _, rec := range records {
+		all = append(all, rec.Joins, rec.Ahead)
+	}
+	return slices.DeleteFunc(all, func(joins *Record) bool { return joins == nil })
+}
+
+// notesOf returns the notes that are named after some records as one list, and those names.
+func (r *Region) notesOf(records []*Record) (all notes, names []string) {
+	const most = 256
+	hashes := map[string]bool{}
+	for _, rec := range records {
+		hashes[rec.Hash] = true
+	}
+	for name := range r.notes {
+		if _, hash, _ := strings.Cut(name, "-"); hashes[cmp.Or(hash, name)] {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	var found notes
+	for _, name := range names {
+		found = append(found, r.notes[name]...)
+	}
+	slices.SortStableFunc(found, func(a, b spool.Note) int { return a.From.Compare(b.From) })
+	for _, n := range found {
+		all = all.with(n, most)
+	}
+	return all, names
+}

@@ -36,11 +36,13 @@ func (p progress) pack(start time.Time) (b []byte) {
 	return b
 }
 
-func (r *Record) progress() progress {
+func (r *Record) progress() progress { return unpackProgress(r.Progress, r.Start) }
+
+func unpackProgress(packed []byte, start time.Time) progress {
 	p := progress{joinedUpTo{}, map[string]uint32{}}
-	for in := codec.NewReader(r.Progress); in.Len() > 0 && in.Err() == nil; {
+	for in := codec.NewReader(packed); in.Len() > 0 && in.Err() == nil; {
 		name := in.Text()
-		p.joined[name], p.taken[name] = r.Start.Add(time.Duration(in.Varint())*time.Millisecond), uint32(in.Uvarint())
+		p.joined[name], p.taken[name] = start.Add(time.Duration(in.Varint())*time.Millisecond), uint32(in.Uvarint())
 	}
 	return p
 }
@@ -55,7 +57,7 @@ func (r *Region) progressBefore(host *Record) (_ progress, known bool) {
 			return rec.progress(), rec.Progress != nil
 		}
 	}
-	return progress{}, !r.Horizon.Sums.After(r.First)
+	return progress{}, !r.recordsFrom().After(r.First)
 }
 
 // rejoined is the joins of a record, made again. It outlasts a try of a repair, which any other change to the region can undo.
@@ -157,11 +159,11 @@ func (l *Ledger) replay(ctx context.Context, v *View, r Region, start time.Time,
 				next.joined[other.Name] = batch[len(batch)-1].End
 			}
 		}
-		parties := l.parties(ctx, v, &r, next, nil)
+		parties, filed := l.parties(ctx, v, &r, next, nil)
 		for _, p := range parties {
 			adjust(p)
 		}
-		joins, err := sums.Join(parties, l.workspace.most)
+		joins, err := sums.Join(parties, filed, l.workspace.most)
 		if err == nil && !joins.Empty() {
 			file, windows, err = joins.Finish(start, file)
 		}
@@ -176,7 +178,7 @@ func (l *Ledger) replay(ctx context.Context, v *View, r Region, start time.Time,
 func (v *View) hasEnds(r *Region, first time.Time, to joinedUpTo) bool {
 	first = first.Add(-span.MaxEarly - joinHops*r.reach())
 	return !slices.ContainsFunc(v.Regions, func(other *Region) bool {
-		gone := clock.Later(other.Horizon.Sums, other.mergedTo())
+		gone := clock.Later(other.recordsFrom(), other.mergedTo())
 		return gone.After(clock.Later(first, other.First)) || slices.ContainsFunc(slices.Concat(other.Records, other.Conflicts), func(rec *Record) bool {
 			return rec.End.After(first) && rec.Start.Before(to[other.Name]) &&
 				(rec.ModelLost || other.notes["lost-"+rec.Hash] != nil || other.notes["answers-"+rec.Hash] != nil)

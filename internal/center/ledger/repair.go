@@ -5,9 +5,9 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"tracefold/internal/base/background"
-	"tracefold/internal/base/clock"
 	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
@@ -15,7 +15,7 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// Repair deals with a region's file of which the store has no copy left. A roll-up is dropped, sums are made again from
+// Repair deals with a region's file of which the store has no copy left. A block is dropped (see loseBlock), sums are made again from
 // their model, and joins from their ends. Without the model a window has sums only, and without either it is lost.
 // The work is done once for all who ask, and goes on if they stop waiting.
 func (l *Ledger) Repair(ctx context.Context, region, file string) error {
@@ -34,11 +34,15 @@ func (l *Ledger) repair(ctx context.Context, region, file string) error {
 			return err
 		}
 		c, err := l.mend(ctx, r, file, joins)
+		h := r.Horizon
+		if err == nil && file == h.Checkpoint.Name { // the owner makes another
+			c.deleteFile(h.Checkpoint)
+			h.Checkpoint = File{}
+		}
 		if err != nil || len(c.ops) == 0 {
 			return err
 		}
-		h := r.Horizon
-		h.Repairs++
+		h.Repairs, h.Repaired = h.Repairs+1, l.Now()
 		if done, err := l.edit(ctx, r, c, h); done || err != nil {
 			slog.Error("every copy of a file was lost", "region", region, "file", file, "err", err)
 			return err
@@ -48,26 +52,28 @@ func (l *Ledger) repair(ctx context.Context, region, file string) error {
 
 // findLosses repairs the files that the store knows to be lost, so that their
 // windows show it before any query needs them.
-func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err error) {
+func (l *Ledger) findLosses(ctx context.Context, r *Region, _ coord.Cond) (more bool, err error) {
 	if l.files.Stats().Lost == 0 {
 		return false, nil
 	}
-	for _, r := range l.Cached().Regions {
-		var files []File
-		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
-			files = append(files, rec.files()...)
-		}
-		for _, u := range r.rollups {
-			files = append(files, u.Sums)
-		}
-		for _, f := range files {
-			if f.Name == "" {
-				continue
+	files := []File{r.Horizon.Checkpoint}
+	for _, rec := range slices.Concat(r.Records, r.Conflicts) {
+		files = append(files, rec.files()...)
+	}
+	for b := range r.blocks.all {
+		files = append(files, b.File)
+	}
+	for _, f := range files {
+		isLost := func(part string) bool {
+			if !l.files.Named(part) { // the uploader notices if the bucket loses it
+				return false
 			}
-			if _, readErr := l.files.ReadAt(ctx, f.Name, 0, 1); errors.Is(readErr, store.ErrLost) {
-				if repairErr := l.Repair(ctx, r.Name, f.Name); repairErr != nil {
-					err = repairErr
-				}
+			_, err := l.files.ReadAt(ctx, part, 0, 1)
+			return errors.Is(err, store.ErrLost)
+		}
+		if slices.ContainsFunc(f.parts(), isLost) {
+			if repairErr := l.Repair(ctx, r.Name, f.Name); repairErr != nil {
+				err = repairErr
 			}
 		}
 	}
@@ -76,9 +82,9 @@ func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err e
 
 func (l *Ledger) mend(ctx context.Context, r *Region, file string, joins *rejoined) (*change, error) {
 	c := &change{region: r.Name}
-	for _, u := range r.rollups {
-		if u.Sums.Name == file {
-			c.deleteRollup(u)
+	for b := range r.blocks.all {
+		if b.File.Name == file {
+			r.loseBlock(c, b, mark.ReadLoss(lostBlock))
 		}
 	}
 	for _, conflict := range r.Conflicts {
@@ -92,9 +98,11 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string, joins *rejoin
 		case rec.Model.Name:
 			rec.Model, rec.ModelLost = File{}, true
 			rec.letGo()
-			r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
+			r.dropBlocks(c, old, true)
 		case rec.Retained.Name:
 			rec.letGo()
+		case rec.Full.Name:
+			rec.Full, rec.CutAt = File{}, time.Time{}
 		case rec.SpanIndex.Name:
 			rec.SpanIndex = File{}
 		case rec.Parents.Name:
@@ -139,7 +147,7 @@ func (l *Ledger) sumsAgain(ctx context.Context, r *Region, rec *Record) (file su
 	if rec.joinModel().Name == "" {
 		return file, store.ErrLost
 	}
-	data, err := l.bareModel(ctx, rec.joinModel().Name)
+	data, err := l.bareModel(ctx, rec.joinModel())
 	if err != nil {
 		return file, err
 	}
@@ -191,26 +199,34 @@ func (l *Ledger) joined(ctx context.Context, r *Region, rec *Record) (j sums.Joi
 	return j, errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, store.ErrLost) || ignoreReplaced(err) == nil })...)
 }
 
-// lose returns rec as a lost window, and removes its data from every view.
+const lostFiles = "the center lost every copy of its model and of its sums"
+
+// lose returns rec as a lost window, and removes its data from every view, unless blocks have all of that and answer for it.
 func (r *Region) lose(c *change, rec *Record) Record {
-	r.dropRollups(c, rec, func(*Rollup) bool { return true })
+	if !rec.lastUse().After(r.Horizon.Folded) && r.compacted(rec, false) { // it was kept only for its ends
+		bare := *rec
+		bare.Model, bare.Retained, bare.Sums, bare.Packed, bare.ModelLost, bare.Withheld = File{}, File{}, File{}, nil, true, false
+		return bare
+	}
+	r.dropBlocks(c, rec, false)
+	r.dropBlocks(c, rec, true)
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(mark.HeldByLostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
 		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, AppliedAt: rec.AppliedAt,
 		Fresh: rec.Fresh, Resumed: rec.Resumed, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans, Progress: rec.Progress,
-		Lost: "the center lost every copy of its model and of its sums",
-	}
-}
-
-// dropRollups deletes the roll-ups that may hold rec's data, of those that match.
-func (r *Region) dropRollups(c *change, rec *Record, match func(*Rollup) bool) {
-	for _, u := range r.rollups {
-		if match(u) && u.Start.Before(rec.lastUse()) && u.end().After(clock.Earlier(rec.Start, rec.Oldest)) {
-			c.deleteRollup(u)
-		}
+		Lost: lostFiles,
 	}
 }
 
 func lostJoins(joins *Record) notes {
 	return notes{{Reason: mark.JoinsLost.Sentence(), From: joins.Oldest, To: joins.Newest.Add(joins.Length)}}
+}
+
+// readSums reads a whole file of a region. If that is lost, it has it repaired for the next try.
+func (l *Ledger) readSums(ctx context.Context, region string, f File) (sums.File, error) {
+	data, err := l.files.Get(ctx, f.Name)
+	if errors.Is(err, store.ErrLost) {
+		err = errors.Join(err, l.Repair(ctx, region, f.Name))
+	}
+	return sums.File{Data: data, IndexBytes: f.IndexBytes, Callees: f.Callees, Callers: f.Callers, Pools: f.Pools}, err
 }

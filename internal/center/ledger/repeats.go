@@ -13,7 +13,7 @@ import (
 
 // repeats reports whether a model for a decided window may have data that is counted already.
 func (r *Region) repeats(e *spool.Entry) bool {
-	return r.writers().replays(e) && slices.ContainsFunc(r.models, func(rec *Record) bool {
+	return r.writers().replays(e) && slices.ContainsFunc(r.everCounted(), func(rec *Record) bool {
 		sameWindows := rec.Oldest.Before(e.Newest.Add(e.Length)) && e.Oldest.Before(rec.Newest.Add(rec.Length))
 		return sameWindows && rec.mayBeReplayedBy(e) && !rec.knew(e) && !r.Replaced(rec)
 	})
@@ -29,18 +29,6 @@ func lately(e *spool.Entry) map[string]int64 {
 	since, runs := cmp.Or(e.Arrived, e.Start).Add(-spool.Horizon).Unix(), maps.Clone(e.Earlier)
 	maps.DeleteFunc(runs, func(run string, end int64) bool { return run == e.Sealer || end < since })
 	return runs
-}
-
-// knewAll returns the Knew of the record that replaces a run.
-func knewAll(run []*Record) map[string]int64 {
-	all, last := map[string]int64{}, ""
-	for _, rec := range run {
-		if maps.Copy(all, rec.Knew); rec.Sealer != "" {
-			all[rec.Sealer], last = rec.End.Unix(), rec.Sealer
-		}
-	}
-	delete(all, last)
-	return all
 }
 
 // allStamps spans those of all of an entry's writers.

@@ -59,7 +59,7 @@ func (r *Region) Apart(sealed, window time.Time) bool {
 		return true
 	case restarted && sealed.Before(window):
 		return r.restartedBlindly(sealed, window) || r.replayedInto(window, sealed)
-	case !restarted && len(r.seconds) == 0:
+	case !restarted && len(r.seconds)+len(r.foldedSeconds) == 0:
 		return false
 	}
 	rec := r.Record(sealed)
@@ -67,7 +67,8 @@ func (r *Region) Apart(sealed, window time.Time) bool {
 		return false
 	}
 	return restarted && r.Restarted(sealed, r.firstFor(window)) && r.mayRepeat(rec, window) ||
-		slices.ContainsFunc(r.seconds, func(rec *Record) bool { return !rec.With.After(sealed) && rec.has(window) })
+		slices.ContainsFunc(r.seconds, func(rec *Record) bool { return !rec.With.After(sealed) && rec.has(window) }) ||
+		r.inPast(pastSeconded, window)
 }
 
 // mayRepeat reports whether any of the models whose data rec may replay has some for a window.
@@ -76,7 +77,8 @@ func (r *Region) mayRepeat(rec *Record, window time.Time) bool {
 		return true
 	}
 	replayed := r.Records[firstAfter(r.Records, rec.ReplaysFrom):firstAfter(r.Records, rec.Start)]
-	return slices.ContainsFunc(replayed, func(old *Record) bool { return old.has(window) })
+	return slices.ContainsFunc(replayed, func(old *Record) bool { return old.has(window) }) ||
+		rec.ReplaysFrom.Before(r.Horizon.Deleted) && r.inPast(pastCounted, window)
 }
 
 // restartedBlindly reports whether a restart in (from, to] was one of a release that did not name its writers.
@@ -120,6 +122,9 @@ func (r *Region) Alike(a, b time.Time) bool {
 
 // firstFor returns the window of the first model that adds to a window, or that window itself if that is later.
 func (r *Region) firstFor(window time.Time) time.Time {
+	if r.inPast(pastCounted, window) {
+		return window
+	}
 	window, end := r.Align(window, window.Add(1))
 	for _, rec := range r.Records[firstAfter(r.Records, window.Add(-span.MaxEarly-2*r.Length)):] {
 		for range rec.Shares(window, end) {

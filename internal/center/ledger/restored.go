@@ -60,7 +60,7 @@ const kindTold = "told"
 // told returns that write, if a heartbeat is the one. One that names no window counts only after a delivery.
 // A region that was restored too says so in its next windows. Until those have come, its earlier ones must not show as complete.
 func (v *View) told(region string, status link.Status) []coord.Op {
-	if r := v.Region(region); r == nil || !r.unheard || status.Confirmed.IsZero() && r.headRev < v.copied || !status.Restored.Before(r.Next) {
+	if r := v.Region(region); r == nil || !r.unheard || status.Confirmed.IsZero() && r.headRev <= v.copied || !status.Restored.Before(r.Next) {
 		return nil
 	}
 	return []coord.Op{coord.Put(key(region, kindTold, ""), []byte{1})}

@@ -36,9 +36,10 @@ type label struct {
 	Coverage     []byte `json:",omitempty"` // as it was delivered
 	// Confirmed is where the window's delivery began. All before it had been confirmed.
 	Confirmed time.Time
-	Conflict  bool   `json:",omitempty"` // it is a second model
-	Counts    bool   `json:",omitempty"` // and counts
-	Record    Record // as far as it was known
+	Conflict  bool      `json:",omitempty"` // it is a second model
+	Counts    bool      `json:",omitempty"` // and counts
+	Came      time.Time `json:",omitzero"`  // the window that was next when it came
+	Record    Record    // as far as it was known
 	File      File
 	Answered  *answered    `json:",omitempty"`
 	State     *mergedState `json:",omitempty"` // of a merged record
@@ -74,7 +75,7 @@ func groupOrphanFiles(region string, orphans []store.Orphan) (all []*orphanFiles
 	byHash, beside := map[string]*orphanFiles{}, map[string][]nameless{}
 	for _, o := range orphans {
 		lab, err := readLabel(o.Label)
-		if err != nil || lab.Region != region {
+		if err != nil || lab.Region != region || isHistory(o) {
 			continue
 		}
 		if lab.Kind == mergedKind {
@@ -111,7 +112,7 @@ func groupOrphanFiles(region string, orphans []store.Orphan) (all []*orphanFiles
 func orphanFilesOf(r *Region, orphans []store.Orphan, next *spool.Entry) []*orphanFiles {
 	confirmed := cmp.Or(next, new(spool.Entry)).Start
 	all := slices.DeleteFunc(groupOrphanFiles(r.Name, orphans), func(w *orphanFiles) bool { return w.Conflict })
-	claimed, behind := confirmed, r.Epoch == 0
+	claimed, behind := confirmed, r.Epoch == 0 || r.Next.Equal(r.Horizon.Recovered.Next)
 	for _, w := range all {
 		claimed, behind = clock.Later(claimed, w.Confirmed), behind || w.Entry.Prev == r.Hash || w.State != nil && w.Record.isOf(r.Hash, r.Next.Add(-1))
 	}
@@ -130,6 +131,9 @@ func orphanFilesOf(r *Region, orphans []store.Orphan, next *spool.Entry) []*orph
 func (l *Ledger) salvage(ctx context.Context, region string, next *spool.Entry) error {
 	orphans, err := l.files.Orphans(ctx, labelledPrefixes("/"+region+"-")...)
 	if err != nil || len(orphans) == 0 {
+		return err
+	}
+	if err := l.salvageHistory(ctx, region, orphans); err != nil {
 		return err
 	}
 	r, err := l.region(ctx, region)
@@ -166,7 +170,7 @@ func (l *Ledger) applyOrphanFiles(ctx context.Context, r *Region, windows []*orp
 		if arrivals[i], err = l.revive(ctx, w); err != nil {
 			return err
 		}
-		if arrivals[i].record == nil {
+		if arrivals[i].again = true; arrivals[i].record == nil {
 			if err := l.stage(ctx, r, arrivals[:i], arrivals[i]); err != nil {
 				return err
 			}
@@ -208,7 +212,7 @@ func fileOf(model *store.Orphan) File {
 
 // labelledPrefixes returns each kind of file that has a label, with what follows it in a name.
 func labelledPrefixes(rest string) (prefixes []string) {
-	for _, kind := range labelledKinds {
+	for _, kind := range append([]string{blockKind, checkpointKind}, labelledKinds...) {
 		prefixes = append(prefixes, kind+rest)
 	}
 	return prefixes
@@ -226,27 +230,30 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 			continue
 		}
 		undecided, lacking := map[string]bool{}, map[string]bool{}
-		for _, o := range orphans {
+		for _, o := range l.nameAgain(ctx, v, orphans) {
 			lab, err := readLabel(o.Label)
 			if err != nil {
 				continue
 			}
-			if r := v.Region(lab.Region); r == nil || !lab.Entry.Start.Before(r.Next) {
-				undecided[lab.Region] = true
-			} else if r.outlives(lab) {
+			switch r := v.Region(lab.Region); {
+			case isHistory(o) && r != nil && r.outlivesHistory(o):
 				l.files.Abandon(o)
-			} else if r.lacks(lab) {
+			case isHistory(o) || r == nil || !lab.Entry.Start.Before(r.Next):
+				undecided[lab.Region] = true
+			case r.outlives(lab):
+				l.files.Abandon(o)
+			case r.lacks(lab):
 				lacking[lab.Region] = true
-			}
-		}
-		for region := range lacking {
-			if err := l.salvageLate(ctx, region); err != nil && ctx.Err() == nil {
-				slog.Warn("cannot use stored files that turned up late yet", "region", region, "err", err)
 			}
 		}
 		for region := range undecided { // it may never deliver again
 			if err := l.salvage(ctx, region, nil); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot apply stored windows again yet", "region", region, "err", err)
+			}
+		}
+		for region := range lacking {
+			if err := l.salvageLate(ctx, region); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot use stored files that turned up late yet", "region", region, "err", err)
 			}
 		}
 	}
@@ -258,7 +265,7 @@ func (r *Region) outlives(lab label) bool {
 		return !lab.Entry.End().After(r.Horizon.Sums) || r.replaced(lab)
 	}
 	if lab.Kind != modelKind && lab.Kind != sumsKind { // its window has been applied with it, or without. A second model comes later.
-		return !lab.Conflict || r.recordOf(lab) != nil || !lab.Entry.End().After(r.Horizon.Sums)
+		return !lab.Conflict || r.recordOf(lab) != nil || !lab.Entry.End().After(r.recordsFrom())
 	}
 	horizon, isSums := r.Horizon.Sums, lab.Kind == sumsKind
 	if !isSums {
@@ -267,5 +274,5 @@ func (r *Region) outlives(lab label) bool {
 	same := func(rec *Record) bool {
 		return rec.isOf(lab.Record.Hash, lab.Entry.Start) && (rec.Model.Name != "" || rec.Merged != nil || isSums && rec.Sums.Name != "")
 	}
-	return !lab.Entry.End().After(horizon) || same(r.Record(lab.Entry.Start)) || slices.ContainsFunc(r.Conflicts, same)
+	return !lab.Entry.End().After(horizon) || r.foldedIn(&lab.Entry, lab.Record.Hash) || same(r.Record(lab.Entry.Start)) || slices.ContainsFunc(r.Conflicts, same)
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,13 +11,11 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// The files of a merged record replace those of its windows, so a salvage must find in their labels all that those told.
+// The files of a merged record replaced those of its windows, so their labels have all that a salvage needs of those.
 
 const (
 	mergedKind      = "merged"
 	mergedJoinsKind = "mergedjoins"
-	// maxLostBefore bounds mergedState.Lost.
-	maxLostBefore = 64
 )
 
 // mergedState is what the ledger knew of a region when it merged some records.
@@ -31,33 +28,6 @@ type mergedState struct {
 }
 
 func (lab *label) ofMerged() bool { return lab.Kind == mergedKind || lab.Kind == mergedJoinsKind }
-
-// mergedLabel returns the label for a file of rec, which replaces a run. Its entry spans all the windows.
-func (r *Region) mergedLabel(kind string, run []*Record, rec *Record) label {
-	lab := label{Region: r.Name, Entry: spool.Entry{Start: rec.Start, Length: rec.End.Sub(rec.Start)}, Record: Record{Start: rec.Start, Hash: rec.Hash}}
-	if kind != mergedKind {
-		return lab
-	}
-	state := &mergedState{At: r.now(), Head: r.Head, Owed: rec.End}
-	state.Head.Writers, state.Head.Lacking = nil, new(r.lacking())
-	for _, old := range slices.Backward(r.Records[:firstAfter(r.Records, rec.Start)]) {
-		if old.Lost == "" || len(state.Lost) == maxLostBefore {
-			lab.Entry.Prev = old.Hash
-			break
-		}
-		bare := Record{Start: old.Start, End: old.End, Length: old.Length, Epoch: old.Epoch, Hash: old.Hash, Lost: old.Lost, AppliedAt: old.AppliedAt, Resumed: old.Resumed}
-		state.Lost = slices.Insert(state.Lost, 0, &bare)
-	}
-	for _, joins := range allJoins(r.Records[firstAfter(r.Records, rec.End):]) {
-		if r.Record(joins.Start).Merged == nil {
-			state.Owed = clock.Earlier(state.Owed, joins.Oldest)
-		}
-	}
-	lab.Entry.Oldest, lab.Entry.Newest, lab.Entry.Lacks = rec.Oldest, rec.Newest, r.dropped.Keys()
-	lab.Entry.Notes, _ = r.notesOf(slices.Concat(state.Lost, run))
-	lab.Confirmed, lab.Record, lab.State = rec.End, *rec, state
-	return lab
-}
 
 // withoutMerged leaves out the remains that a later merge has replaced, and the merged records that begin before a time.
 func withoutMerged(all []*orphanFiles, from time.Time) []*orphanFiles {
@@ -112,33 +82,16 @@ func (b *transaction) bookMerged(a *arrival) {
 			h.Next = next.End
 		}
 	}
-	h.Length, h.Hash, h.Epoch, h.Sealer, h.Unread = rec.Length, rec.Hash, max(h.Epoch, rec.Epoch), rec.Sealer, new(time.Time)
-	h.Chain, h.BadTimes, h.Lacking, h.Salvaged = then.Chain, then.BadTimes, then.Lacking, Period{a.merged.Owed, rec.End}
-	h.Restarts = slices.DeleteFunc(slices.Clone(then.Restarts), rec.Start.Before)
-	h.CenterRestores = slices.DeleteFunc(slices.Clone(then.CenterRestores), func(p Period) bool { return p.To.After(rec.Start) })
-	if v, judged := then.Verdicts[rec.Hash]; judged {
-		verdicts := map[string]Verdict{}
-		maps.Copy(verdicts, h.Verdicts)
-		h.Verdicts, verdicts[rec.Hash] = verdicts, v
-	}
-	if then.WritersFrom.Before(rec.End) {
-		h.WritersFrom = then.WritersFrom
-	}
-	if then.Restored.Before(rec.End) {
-		h.Restored = then.Restored
-	}
-	if len(h.Restarts) == len(then.Restarts) {
-		h.Forgotten, h.ForgottenTimes = then.Forgotten, then.ForgottenTimes
-	}
-	all := writers{}
-	maps.Copy(all, h.Writers)
-	all[spool.AnyWriter] = counted{Sealer: rec.Sealer, End: rec.End, AppliedAt: rec.AppliedAt, Reach: rec.lastUse()}.joined(all[spool.AnyWriter])
-	h.Writers = all
+	h.resume(then, rec)
+	h.Salvaged = Period{a.merged.Owed, rec.End}
 }
 
-// replaced reports whether one merged record has all the windows of a label.
+// replaced reports whether blocks have, or one merged record has, all the windows of a label.
 func (r *Region) replaced(lab label) bool {
 	e := &lab.Entry
+	if !e.End().After(r.Horizon.Saved) && len(overlapping(r.lost, e.Start, e.End())) == 0 {
+		return true
+	}
 	return slices.ContainsFunc(slices.Concat(overlapping(r.merged, e.Start, e.End()), r.seconds), func(rec *Record) bool {
 		return rec.Merged != nil && !rec.Start.After(e.Start) && !rec.End.Before(e.End())
 	})

@@ -59,7 +59,7 @@ func (r *Region) countsAsSecond(p link.SentWindow) bool {
 	if p.Model == nil || p.Replaces != "" {
 		return false
 	}
-	first := r.Record(p.Start)
+	first := cmp.Or(r.Record(p.Start), recordAt(r.folded, p.Start))
 	return first != nil && first.Lost != "" && first.Hash == p.Hash() || r.comparable(&r.Head, &p.Entry, p.Coverage) || !r.repeats(&p.Entry)
 }
 
@@ -74,11 +74,12 @@ func (b *transaction) bookSecond(a *arrival) {
 	switch {
 	case a.addsAsSecond():
 		rec.With, rec.AppliedAt, reason = b.head.Next, b.now(), mark.SecondCounted
+		rec.Counted, b.replaces = a.counted, b.replaces || rec.InPlace || len(rec.Outgrew) > 0
 		rec.Withheld = rec.Withheld && (a.Model != nil || rec.Answers.Name != "" || rec.SpanIndex.Name != "") // a model that turned up here has outlived its region's reserve
 		if rec.Merged == nil {
 			b.noteWriters(a, b.judge(a))
 		}
-		if rec.Length > b.before.lengthAt(rec.Start) {
+		if rec.Length > b.before.windowLengthAt(rec.Start) {
 			b.noteReach(a, mark.SecondLonger)
 		}
 		b.head.BadTimes, b.head.ForgottenTimes = b.head.BadTimes.With(a.BadTimes), b.head.ForgottenTimes.With(a.BadTimes)

@@ -60,22 +60,17 @@ func (v *View) noteSightings(before *View, now time.Time) {
 	}
 }
 
-// saveSightings brings the Pulse of each silent region up to date. A node that starts would take what came after it for new.
-func (l *Ledger) saveSightings(ctx context.Context, fence coord.Cond) (more bool, _ error) {
+// saveSightings brings the Pulse of a silent region up to date. A node that starts would take what came after it for new.
+func (l *Ledger) saveSightings(ctx context.Context, r *Region, fence coord.Cond) (more bool, _ error) {
 	last := func(all []Sighting) []Sighting { return all[max(len(all)-1, 0):] }
-	v := l.Cached()
-	for _, r := range v.Regions {
-		own := v.sightings[r.Name]
-		if !r.silent() || slices.EqualFunc(last(r.Heartbeat.Sightings), last(own), Sighting.sameState) {
-			continue
-		}
-		pulse, k := *r.Heartbeat, key(r.Name, kindHeartbeat, "")
-		pulse.Sightings = own
-		if _, err := l.cluster.Txn(ctx, []coord.Cond{fence, coord.Unchanged(k, r.pulseRev)}, coord.Put(k, format.WrapJSON(pulse))); err != nil {
-			return false, err
-		}
+	own := l.Cached().sightings[r.Name]
+	if !r.silent() || slices.EqualFunc(last(r.Heartbeat.Sightings), last(own), Sighting.sameState) {
+		return false, nil
 	}
-	return false, nil
+	pulse, k := *r.Heartbeat, key(r.Name, kindHeartbeat, "")
+	pulse.Sightings = own
+	_, err := l.cluster.Txn(ctx, []coord.Cond{fence, coord.Unchanged(k, r.pulseRev)}, coord.Put(k, format.WrapJSON(pulse)))
+	return false, err
 }
 
 func (r *Region) lastFiled() (last time.Time) {

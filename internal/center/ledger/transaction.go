@@ -19,12 +19,13 @@ const maxNotes = 16
 // transaction turns arrivals into one transaction. It does no I/O.
 type transaction struct {
 	change
-	before  *Region
-	head    Head
-	hearing *hearing
-	notes   map[string]notes // of the arrival being added, by name
-	booked  []*arrival       // so far, but for second models
-	last    time.Time        // the latest AppliedAt
+	before   *Region
+	head     Head
+	hearing  *hearing
+	notes    map[string]notes // of the arrival being added, by name
+	booked   []*arrival       // so far, but for second models
+	replaces bool             // an earlier model begins or ceases to count
+	last     time.Time        // the latest AppliedAt
 }
 
 // add books an arrival with a few operations of bounded size, whatever its entry holds.
@@ -91,7 +92,9 @@ func (b *transaction) book(a *arrival) {
 	}
 	b.head.Chain, b.head.Sealer = a.First.UTC(), a.Sealer
 	b.head.Next, b.head.Length, b.head.Hash = rec.End, rec.Length, rec.Hash
-	rec.Epoch = b.head.Epoch
+	if rec.Epoch = b.head.Epoch; a.again {
+		b.head.Reapplied = rec.End
+	}
 	if rec.AppliedAt = b.now(); rec.Lost != "" {
 		b.noteReach(a, mark.HeldByLostModel)
 	}

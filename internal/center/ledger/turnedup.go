@@ -30,12 +30,12 @@ func (r *Region) lacks(lab label) bool {
 	if own := r.recordOf(lab); own != nil {
 		return own.ModelLost && lab.Kind == modelKind
 	}
-	rec := cmp.Or(r.Record(e.Start), new(Record))
+	rec := cmp.Or(r.Record(e.Start), recordAt(r.lost, e.Start), new(Record))
 	lost := rec.Lost != ""
 	if lab.Conflict || lost && !r.hasSecond(e.Start) && (rec.Hash == lab.Record.Hash || len(e.Stamps) == 0 || e.Oldest.IsZero()) {
 		return true
 	}
-	return !e.Oldest.IsZero() && (lost || r.hasEntry(e.Prev) || r.Record(e.Start.Add(-1)).isOf(e.Prev, e.Start.Add(-1))) &&
+	return !e.Oldest.IsZero() && (lost || r.hasEntry(e.Prev) || r.foldedStep(e.Start.Add(-1)).hash == shortHash(e.Prev) || r.Record(e.Start.Add(-1)).isOf(e.Prev, e.Start.Add(-1))) &&
 		(r.comparable(&r.Head, e, lab.Coverage) || !r.repeats(e))
 }
 
@@ -61,7 +61,7 @@ func withHash(hash string) func(*Record) bool {
 
 // hasSecond reports whether a second model counts for the window that starts at a time.
 func (r *Region) hasSecond(start time.Time) bool {
-	return slices.ContainsFunc(r.seconds, func(rec *Record) bool {
+	return slices.ContainsFunc(slices.Concat(r.seconds, r.foldedSeconds), func(rec *Record) bool {
 		return rec.Start.Equal(start) || rec.Merged != nil && rec.Start.Before(start) && rec.End.After(start)
 	})
 }
@@ -118,7 +118,7 @@ func (b *transaction) beginWith(lab label) {
 		head.First = lab.State.Head.First
 	}
 	head.First = clock.Earlier(head.First, lab.Entry.Start).UTC()
-	if lab.Record.Length != r.lengthAt(r.First) { // see Lengths
+	if lab.Record.Length != r.windowLengthAt(r.First) { // see Lengths
 		head.Restarts = slices.Concat([]time.Time{r.First}, r.Restarts)
 	}
 	name := "before-" + timeName(r.First)
@@ -137,7 +137,7 @@ func (l *Ledger) restoreModel(ctx context.Context, r *Region, old *Record, model
 	rec.Model, rec.ModelLost = model, false
 	c.ops = append(c.ops, name)
 	c.replace(kind, old, &rec)
-	r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
+	r.dropBlocks(c, old, true)
 	h.Repairs++
 	return l.edit(ctx, r, c, h)
 }
@@ -188,6 +188,9 @@ func (l *Ledger) applySecond(ctx context.Context, r *Region, w *orphanFiles) err
 	}
 	slog.Warn("counting a stored model that turned up after its window was decided", "region", r.Name, "window", a.Start)
 	a.conflict, a.counts, a.succeeds = true, true, w.Record.Succession
+	if run := recordAt(r.folded, a.Start); w.Conflict || run == nil || run.Lost == "" { // or else no block has it
+		a.counted = cmp.Or(w.Came, a.Start)
+	}
 	if a.record != nil && a.record.Withheld {
 		if err := l.resumeAsking(ctx, r.Name, []*orphanFiles{w}); err != nil {
 			return err

@@ -147,5 +147,5 @@ func (t Turns) add(pieces []Piece, joins *Record, turn func(time.Time) time.Time
 	if len(windows) == 0 {
 		return pieces
 	}
-	return append(pieces, Piece{joins.Sums, joins, windows})
+	return append(pieces, Piece{Sums: joins.Sums, Record: joins, OfJoins: true, windows: windows})
 }

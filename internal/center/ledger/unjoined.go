@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -12,7 +13,16 @@ import (
 // A call needs the windows of both its ends, so what one region lacks, the calls of every region with cut ends may lack.
 
 // Joined returns the end of r's windows whose calls wait for no model to be delivered or joined.
-func (v *View) Joined(r *Region) time.Time { return v.joinedButBefore(r, time.Time{}) }
+func (v *View) Joined(r *Region) time.Time {
+	if end, ok := v.joined.Load(r); ok {
+		return end.(time.Time)
+	}
+	end := v.joinedButBefore(r, time.Time{})
+	if v.Region(r.Name) == r { // and no caller's copy
+		v.joined.Store(r, end)
+	}
+	return end
+}
 
 // OnceJoined is Joined, but does not go back while the region's owner takes in the parents that a new window has found in earlier ones.
 func (v *View) OnceJoined(r *Region) time.Time {
@@ -45,6 +55,9 @@ func (v *View) joinedButBefore(r *Region, t time.Time) time.Time {
 
 // UncutUntil returns the end of the run of windows, from a time on, whose models have no end of a cut call.
 func (r *Region) UncutUntil(from time.Time) time.Time {
+	if cut := r.pastRuns(pastEnds, from, r.Horizon.Deleted); len(cut) > 0 {
+		return cut[0].Start
+	}
 	later := r.Records[firstAfter(r.Records, from):]
 	if i := slices.IndexFunc(later, func(rec *Record) bool { return rec.withEnds() != nil }); i >= 0 {
 		return clock.Later(from, later[i].Start)
@@ -135,6 +148,7 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 		causes = append(causes, other.losses(from, to, r.Length, other == r)...) // the two ends are mostly in one window, or adjoining ones
 	}
 	causes = append(r.withEnds(causes, from, to), r.orphaned(from, to, v.Regions...)...)
+	causes = slices.Concat(causes, r.pastRuns(pastUnjoined, from, to), r.unrecoveredJoins(from, to))
 	slices.SortFunc(causes, mark.Compare)
 	return append(runs, mark.Join(causes)...)
 }
@@ -166,19 +180,28 @@ func (r *Region) withEnds(causes []Range, from, to time.Time) (runs []Range) {
 	if len(causes) == 0 {
 		return nil
 	}
-	var windows []time.Time
-	for _, rec := range r.Records {
-		if rec := rec.withEnds(); rec != nil {
-			for share := range r.shares(rec, from, to) {
-				windows = append(windows, share.Window)
+	cut := r.cutWindows(from, to)
+	for _, c := range causes {
+		first := sort.Search(len(cut), func(i int) bool { return cut[i].End.After(c.Start) })
+		if end := sort.Search(len(cut), func(i int) bool { return !cut[i].Start.Before(c.End) }); first < end {
+			start, end := clock.Later(cut[first].Start, Floor(c.Start, r.Length)), clock.Earlier(cut[end-1].End, Ceil(c.End, r.Length))
+			if start.Before(end) {
+				runs = append(runs, r.marked(start, end, c.Reason))
 			}
 		}
 	}
-	slices.SortFunc(windows, time.Time.Compare)
-	for _, c := range causes {
-		first, _ := slices.BinarySearchFunc(windows, Floor(c.Start, r.Length), time.Time.Compare)
-		if end, _ := slices.BinarySearchFunc(windows, c.End, time.Time.Compare); first < end {
-			runs = append(runs, r.marked(windows[first], windows[end-1].Add(r.Length), c.Reason))
+	slices.SortFunc(runs, mark.Compare)
+	return mark.Join(runs)
+}
+
+// cutWindows returns, in order, the runs of r's windows in an aligned range that a model with cut ends adds to.
+func (r *Region) cutWindows(from, to time.Time) []Range {
+	runs := r.pastRuns(pastEnds, from, to)
+	for _, rec := range r.touching(from, to) {
+		if cut := rec.withEnds(); cut != nil && !rec.second() {
+			for share := range r.shares(cut, from, to) {
+				runs = append(runs, Range{Region: r.Name, Start: share.Window, End: share.Window.Add(r.Length)})
+			}
 		}
 	}
 	slices.SortFunc(runs, mark.Compare)
@@ -202,5 +225,36 @@ func (v *View) Elsewhere(r *Region, from, to time.Time) []Range {
 			}
 		}
 	}
-	return r.withEnds(causes, from, clock.Earlier(to, v.Joined(r)))
+	causes = append(r.withEnds(causes, from, clock.Earlier(to, v.Joined(r))), r.pastRuns(pastElsewhere, from, to)...)
+	slices.SortFunc(causes, mark.Compare)
+	return mark.Join(causes)
+}
+
+// unrejoined returns the times in which r lacks the calls that a salvage could not join again, as one end was in a record that had gone.
+func (v *View) unrejoined(r *Region) Period {
+	p := r.Salvaged
+	for _, other := range v.Regions {
+		p.To = clock.Later(p.To, other.Salvaged.To)
+	}
+	return p
+}
+
+// withoutKeys returns the times around a range in which r's windows with cut calls may lack some for good, since the ends of others are gone.
+func (v *View) withoutKeys(r *Region, from, to time.Time) (causes []Range) {
+	add := func(p Period) {
+		if p.From.Before(p.To) && p.From.Before(to.Add(r.reach())) && p.To.After(from.Add(-r.reach())) {
+			causes = append(causes, Range{Start: p.From.Add(-r.reach()), End: p.To.Add(r.reach()), Reason: mark.KeysMerged.Reason()})
+		}
+	}
+	add(v.unrejoined(r))
+	for _, other := range v.Regions {
+		for _, rec := range other.merged {
+			add(rec.Merged.Unjoined)
+		}
+		for _, run := range other.pastRuns(pastUnmet, from.Add(-r.reach()), to.Add(r.reach())) {
+			add(Period{run.Start, run.End})
+		}
+	}
+	slices.SortFunc(causes, mark.Compare)
+	return mark.Join(causes)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // The models of earlier releases do not list the keys that they lack. A region that has always dropped url.path would lose
-// the routes of all that history. So the keeper looks into those models, from the newest back, until one may have the key.
+// the routes of all that history. So the region's owner looks into those models, from the newest back, until one may have the key.
 
 // searchBatch is the most models that one step looks into.
 const searchBatch = 64
@@ -24,27 +24,25 @@ type searched struct {
 	Done       bool `json:",omitempty"`
 }
 
-// searchUnlisted takes one step for some region and key, and reports whether there was any to take.
-func (l *Ledger) searchUnlisted(ctx context.Context, fence coord.Cond) (more bool, err error) {
-	for _, r := range l.Cached().Regions {
-		k := r.lacking()
-		for _, key := range r.dropped.Keys() {
-			s := r.hiding.Searched[key]
-			if from := k.from(key); !s.From.Equal(from) {
-				s = searched{From: from, Back: from}
-			}
-			if s.Done || s.From.IsZero() || s.From.After(k.Unlisted) || !model.SharesADimension(key) {
-				continue
-			}
-			if err := l.search(ctx, r, key, &s); err != nil {
-				return false, ignoreReplaced(err)
-			}
-			h, c := hiding{Keys: r.hiding.Keys, Searched: map[string]searched{}}, &change{region: r.Name}
-			maps.Copy(h.Searched, r.hiding.Searched)
-			h.Searched[key] = s
-			c.put(kindHiding, "", h)
-			return l.commit(ctx, c, fence)
+// searchUnlisted takes one step for one of a region's keys, and reports whether there was any to take.
+func (l *Ledger) searchUnlisted(ctx context.Context, r *Region, fence coord.Cond) (more bool, err error) {
+	k := r.lacking()
+	for _, key := range r.dropped.Keys() {
+		s := r.hiding.Searched[key]
+		if from := k.from(key); !s.From.Equal(from) {
+			s = searched{From: from, Back: from}
 		}
+		if s.Done || s.From.IsZero() || s.From.After(k.Unlisted) || !model.SharesADimension(key) {
+			continue
+		}
+		if err := l.search(ctx, r, key, &s); err != nil {
+			return false, ignoreReplaced(err)
+		}
+		h, c := hiding{Keys: r.hiding.Keys, Searched: map[string]searched{}}, &change{region: r.Name}
+		maps.Copy(h.Searched, r.hiding.Searched)
+		h.Searched[key] = s
+		c.put(kindHiding, "", h)
+		return l.commit(ctx, c, fence)
 	}
 	return false, nil
 }
@@ -71,6 +69,6 @@ func (l *Ledger) search(ctx context.Context, r *Region, key string, s *searched)
 		}
 		s.Back = rec.Start
 	}
-	s.Back, s.Done = clock.Earlier(s.Back, r.Horizon.Sums), true // a roll-up may outlast the records before that
+	s.Back, s.Done = clock.Earlier(s.Back, r.recordsFrom()), true // a block may outlast the records before that
 	return nil
 }

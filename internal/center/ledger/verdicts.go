@@ -17,8 +17,10 @@ import (
 // Verdict is kept in the Head for each model that does not count, or once did not.
 type Verdict struct {
 	Standing coverage.Standing
-	// Changes is how often the model has begun or ceased to count. A roll-up that saw fewer is outdated.
+	// Changes is how often the model has begun or ceased to count.
 	Changes int
+	// Changed is the window that was next when it last did so, other than on its arrival. Blocks from before then are outdated.
+	Changed time.Time `json:",omitzero"`
 	// Window is the model's own, and Reach spans those that it has data for.
 	Window time.Time
 	Reach  Period
@@ -47,7 +49,7 @@ func (r *Region) uncounted(rec *Record) bool {
 }
 
 // coveredSince returns the time from which all data that the center has counted is in models whose coverage it has.
-// That is lost when a record is merged or expires, and releases up to 1672ed94 sent none.
+// That is lost when a record is folded or expires, and releases up to 1672ed94 sent none.
 func (r *Region) coveredSince(h *Head) (since time.Time) {
 	if h.Uncovered != nil {
 		since = *h.Uncovered
@@ -58,8 +60,13 @@ func (r *Region) coveredSince(h *Head) (since time.Time) {
 			}
 		}
 	}
-	if n := len(r.merged); n > 0 {
-		since = clock.Later(since, clock.Later(r.merged[n-1].AppliedAt, r.merged[n-1].End))
+	for _, runs := range [...][]*Record{r.merged, r.folded} {
+		if n := len(runs); n > 0 {
+			since = clock.Later(since, clock.Later(runs[n-1].AppliedAt, runs[n-1].End))
+		}
+	}
+	for _, rec := range r.foldedSeconds {
+		since = clock.Later(since, rec.AppliedAt)
 	}
 	if !r.Horizon.Sums.IsZero() {
 		since = clock.Later(since, r.Horizon.Sums.Add(span.MaxEarly))
@@ -111,7 +118,9 @@ func (b *transaction) pronounce(verdicts map[string]Verdict, rec *Record, standi
 		standing = coverage.Settled
 	}
 	if v.Standing, v.Window = standing, rec.Start; counted != counts {
-		v.Changes++
+		if v.Changes++; !arrives {
+			v.Changed, b.replaces = b.head.Next, true
+		}
 	}
 	if !rec.Oldest.IsZero() {
 		if v.Reach = (Period{rec.Oldest, rec.Newest.Add(rec.Length)}); counts {
@@ -128,14 +137,4 @@ func (r *Region) markRefused(add func(start, end time.Time, reason mark.Reason))
 			add(v.Reach.From, v.Reach.To, mark.ModelRefused.With(v.Window.Format(time.RFC3339)))
 		}
 	}
-}
-
-// verdictsOn adds up the Changes of the models that can have data for a roll-up.
-func (r *Region) verdictsOn(u *Rollup) (n int) {
-	for _, v := range r.Verdicts {
-		if v.Reach.From.Before(u.end()) && v.Reach.To.After(u.Start) {
-			n += v.Changes
-		}
-	}
-	return n
 }

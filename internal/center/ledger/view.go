@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tracefold/internal/node/coord"
@@ -19,11 +20,13 @@ type View struct {
 	Regions []*Region // by name
 
 	rev      int64 // of tickKey
-	copied   int64 // the revision of coord.CopiedKey
+	copied   int64 // the revision of coord.CopiedKey, or of rebuiltKey
+	bucket   bucketUse
 	err      error // a record could not be read
 	replaced chan struct{}
 
 	sightings map[string][]Sighting // by region, in order
+	joined    sync.Map              // what Joined has returned, by *Region. The marks of one answer ask that of every pair of regions
 }
 
 // Region is one region's part of a View. Its Epoch is 0 until it delivers.
@@ -32,35 +35,42 @@ type Region struct {
 	Head
 	Horizon   Horizon
 	Heartbeat *Heartbeat `json:"Pulse"` // nil until the region is heard from
-	Records   []*Record  // by Start; they cover the windows that have not expired
+	Records   []*Record  // by Start; they cover the windows that are neither expired nor deleted after folding
 	Conflicts []*Record  // by Start; models that came for windows already decided
 
-	pulseRev, toldRev   int64
-	unheard             bool            // the center started from a copy, and the region has not said since what was confirmed to it
-	lost                []*Record       // the runs of windows that have no model
-	empty               []*Record       // those that have no spans from other models either
-	seconds             []*Record       // the Conflicts that count
-	models              []*Record       // Records and seconds
-	outgrown            map[string]bool // by hash: the seconds in whose place another counts
-	replaying           []*Record       // the Records that mayReplaceEarlySpans
-	resumed             []*Record       // the Records that have Resumed
-	centerRestores      []Period        // of all regions
-	unchecked           []*Record       // the Records that have Forgotten
-	withheld            []*Record       // the models that are Withheld, by Start
-	merged              []*Record       // the Records that are Merged
-	rollups             map[rollupID]*Rollup
-	joined              joinedUpTo
-	asked               asked
-	taken               map[string]uint32 // by region: the last answer whose anchors have been joined
-	notes               map[string]notes
-	hiding              hiding
-	dropped             span.Dropped
-	headRev, horizonRev int64
-	now                 func() time.Time
+	pulseRev, toldRev     int64
+	unheard               bool            // the center started from a copy, and the region has not said since what was confirmed to it
+	lost                  []*Record       // the runs of windows that have no model
+	empty                 []*Record       // those that have no spans from other models either
+	hidden                []*Record       // the lost ones, if WithoutLost leaves their spans out
+	seconds               []*Record       // the Conflicts that count
+	models                []*Record       // Records and seconds
+	outgrown              map[string]bool // by hash: the seconds in whose place another counts
+	replaying             []*Record       // the Records that mayReplaceEarlySpans
+	resumed               []*Record       // the Records that have Resumed
+	centerRestores        []Period        // of all regions
+	unchecked             []*Record       // the Records that have Forgotten
+	withheld              []*Record       // the models that are Withheld, by Start
+	merged                []*Record       // the Records that are Merged
+	leftover              []*Record       // those that a checkpoint has replaced, until they are deleted
+	folded, foldedSeconds []*Record       // see foldedruns.go
+	reachBack, reachAhead time.Duration   // how far from its Start any record has data
+	blocks                blockIndex
+	dueBlocks             *dueBlocks
+	past                  map[string]*past
+	unused                map[string]unusedFile // by whole key
+	joined                joinedUpTo
+	asked                 asked
+	taken                 map[string]uint32 // by region: the last answer whose anchors have been joined
+	notes                 map[string]notes
+	hiding                hiding
+	dropped               span.Dropped
+	headRev, horizonRev   int64
+	now                   func() time.Time
 }
 
 func newRegion(name string, cfg Config) *Region {
-	return &Region{Name: name, Head: Head{Length: cmp.Or(cfg.Window, time.Minute)}, now: cfg.now}
+	return &Region{Name: name, Head: Head{Length: cmp.Or(cfg.Window, time.Minute)}, now: cfg.now, dueBlocks: new(dueBlocks)}
 }
 
 func emptyView(cfg Config) *View {
@@ -85,11 +95,14 @@ func (v *View) Region(name string) *Region {
 
 // with returns a copy of v with changes. It shares what they do not touch.
 func (v *View) with(changes []coord.Entry, cfg Config) *View {
-	next := &View{Regions: slices.Clone(v.Regions), rev: v.rev, copied: v.copied, err: v.err, replaced: make(chan struct{})}
+	next := &View{Regions: slices.Clone(v.Regions), rev: v.rev, copied: v.copied, bucket: v.bucket, err: v.err, replaced: make(chan struct{})}
 	drafts := map[string]*draft{}
 	for _, e := range changes {
 		if e.Key == tickKey {
 			next.rev = max(next.rev, e.Rev)
+			continue
+		}
+		if next.noteBucket(e) {
 			continue
 		}
 		escaped, rest, _ := strings.Cut(strings.TrimPrefix(e.Key, regionPrefix), "/")
@@ -111,7 +124,7 @@ func (v *View) with(changes []coord.Entry, cfg Config) *View {
 	for _, d := range drafts {
 		d.finish()
 		d.dropped = d.findDropped()
-		d.unheard = d.toldRev < v.copied
+		d.unheard = d.toldRev < next.copied
 	}
 	next.shareRestores()
 	return next
@@ -126,7 +139,9 @@ type draft struct {
 
 func (d *draft) update(kind, name string, e coord.Entry) error {
 	first := !d.owned[kind]
-	d.owned[kind] = true
+	if d.owned[kind] = true; first && kind != kindHeartbeat {
+		d.dueBlocks = new(dueBlocks)
+	}
 	switch kind {
 	case kindHead:
 		d.Head, d.headRev = Head{}, e.Rev // or decoding would reuse a slice that earlier views hold
@@ -152,12 +167,12 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 	case kindTold:
 		d.toldRev = e.Rev
 		return nil
-	case kindRollup:
-		var id rollupID
-		if _, err := fmt.Sscanf(name, rollupName, &id.start, &id.length, &id.profiles); err != nil {
-			return err
-		}
-		return updateMap(&d.rollups, first, id, e.Value)
+	case kindBlock:
+		return d.blocks.update(name, e.Value, d.owned)
+	case kindPast:
+		return updateMap(&d.past, first, name, e.Value)
+	case kindUnused, kindRollup:
+		return updateMap(&d.unused, first, e.Key, e.Value)
 	case kindNotes:
 		return updateMap(&d.notes, first, name, e.Value)
 	case kindWindow:
@@ -198,19 +213,30 @@ func updateRecords(changes *map[string]*Record, name string, value []byte) error
 	if err := format.UnwrapJSON(value, rec); err != nil {
 		return err
 	}
+	for a := range rec.addends {
+		rec.reachBack = max(rec.reachBack, rec.Start.Sub(cmp.Or(a.Oldest, rec.Start)))
+	}
+	rec.reachAhead = rec.lastUse().Sub(rec.Start)
 	(*changes)[name] = rec
 	return nil
 }
 
 func (d *draft) finish() {
-	if len(d.windows)+len(d.conflicts) == 0 {
+	if len(d.windows)+len(d.conflicts) == 0 && !d.owned[kindPast] && !d.owned[kindHorizon] {
 		return
 	}
-	d.Records, d.Conflicts = changed(d.Records, d.windows), changed(d.Conflicts, d.conflicts)
+	if d.owned[kindPast] {
+		d.findFolded()
+	}
+	d.Records, d.Conflicts = changed(slices.Concat(d.leftover, d.Records), d.windows), changed(d.Conflicts, d.conflicts)
+	gone := firstAfter(d.Records, d.Horizon.Deleted)
+	d.leftover, d.Records = d.Records[:gone:gone], d.Records[gone:]
 	d.seconds = slices.DeleteFunc(slices.Clone(d.Conflicts), func(rec *Record) bool { return !rec.second() })
 	d.models = append(slices.Clip(d.Records), d.seconds...)
 	d.unchecked, d.withheld, d.replaying, d.resumed, d.merged = nil, nil, nil, nil, nil
+	d.reachBack, d.reachAhead = 0, 0
 	for _, rec := range d.Records {
+		d.reachBack, d.reachAhead = max(d.reachBack, rec.reachBack), max(d.reachAhead, rec.reachAhead)
 		if d.mayReplaceEarlySpans(rec) {
 			d.replaying = append(d.replaying, rec)
 		}

@@ -51,29 +51,44 @@ func (r *Region) marked(start, end time.Time, why mark.Reason) Range {
 	return Range{Region: r.Name, Start: start, End: end, State: Applied, Reason: why}
 }
 
-// Align widens a range to whole windows.
+// Align widens a range to whole windows, or to whole steps where windows are no longer kept apart.
 func (r *Region) Align(from, to time.Time) (time.Time, time.Time) {
-	return Floor(from, r.lengthAt(from)), r.End(to)
+	from = Floor(from, r.lengthAt(from))
+	return Floor(from, max(r.stepAt(from), 1)), r.End(to) // a window may start in the step before it
 }
 
 // End returns the first end of a window at or after t.
 func (r *Region) End(t time.Time) time.Time { return Ceil(t, r.lengthAt(t.Add(-1))) }
 
-// lengthAt returns the length of the window that holds t. A region that is rebuilt may take another.
+// lengthAt returns the length of the window, or the coarse step, that holds t.
 func (r *Region) lengthAt(t time.Time) time.Duration {
+	if step := r.stepAt(t); step > 0 {
+		return step
+	}
+	return r.windowLengthAt(t)
+}
+
+// windowLengthAt returns the length of the window that holds t. A region that is rebuilt may take another.
+func (r *Region) windowLengthAt(t time.Time) time.Duration {
+	if i := firstAfter(r.folded, t); i < len(r.folded) {
+		return r.folded[i].Length
+	}
 	if i := firstAfter(r.Records, t); i < len(r.Records) {
 		return r.Records[i].Length
 	}
 	return r.Length
 }
 
-// Lengths returns those that the region's windows have had in a range, some more than once.
+// Lengths returns those that the region's windows and coarse steps have had in a range, some more than once.
 func (r *Region) Lengths(from, to time.Time) []time.Duration {
 	lengths := []time.Duration{r.lengthAt(to.Add(-1))}
 	for _, restart := range r.Restarts {
 		if restart.After(from) && restart.Before(to) {
 			lengths = append(lengths, r.lengthAt(restart.Add(-1)))
 		}
+	}
+	for _, run := range r.CoarseRuns(from, to) {
+		lengths = append(lengths, run.Step)
 	}
 	return lengths
 }
@@ -113,9 +128,20 @@ func (r *Region) shares(rec *Record, from, to time.Time) iter.Seq[Share] {
 // undelivered is the most past windows that are listed of a region that never delivered.
 const undelivered = 20_000
 
+// CountWindows returns about how many windows Windows lists, if the region has delivered any.
+func (r *Region) CountWindows(from, to, now time.Time) int {
+	from, to = clock.Later(from, r.First), clock.Earlier(to, clock.Later(now, r.Next))
+	n := to.Sub(from) / r.Length
+	for _, run := range r.CoarseRuns(from, to) {
+		length := run.End.Sub(clock.Later(run.Start, from))
+		n += length/run.Step - length/r.Length
+	}
+	return max(int(n), 0)
+}
+
 // Windows lists the region's windows in an aligned range, from its first to the
 // one that is open at the time now. For a region that never delivered,
-// a range that has no start has only that one.
+// a range that has no start has only that one. A coarse step is listed as one window.
 func (r *Region) Windows(from, to, now time.Time) []Window {
 	first, next := r.First, r.Next
 	if r.Epoch == 0 {
@@ -133,15 +159,16 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 	}
 	from, to = list[0].Start, list[len(list)-1].End
 	at := func(t time.Time) int { return sort.Search(len(list), func(i int) bool { return list[i].End.After(t) }) }
+	r.describeFolded(list)
 	for _, rec := range overlapping(r.merged, from, to) {
 		for m := range rec.members {
-			if i := at(m.Start); i < len(list) && list[i].State == Applied && list[i].Start.Equal(m.Start) {
+			if i := at(m.Start); i < len(list) && list[i].State == Applied && list[i].Start.Equal(m.Start) && !m.Start.Before(r.Horizon.Folded) {
 				list[i].ModelBytes, list[i].AppliedAt = m.LinkBytes, new(m.AppliedAt)
 			}
 		}
 	}
-	for _, rec := range r.models {
-		for share := range r.shares(rec, from, to) {
+	for _, rec := range r.touching(from, to) {
+		for share := range r.shares(rec, clock.Later(from, r.Horizon.Folded), to) {
 			w := &list[at(share.Window)]
 			w.Spans += share.Spans
 			w.Coarsened = w.Coarsened || share.Coarsened
@@ -149,7 +176,9 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 	}
 	for rec := range r.withBadClocks(from, to) {
 		for share := range r.shares(rec, from, to) {
-			list[at(share.Window)].nameBadClocks(rec, share.Window)
+			if rec.misdatedIn(share.Window) {
+				list[at(share.Window)].nameBadClocks(rec.BadClocks...)
+			}
 		}
 	}
 	for _, n := range r.Incomplete(from, to) {
@@ -169,6 +198,8 @@ func (r *Region) window(start, next time.Time) Window {
 	switch {
 	case !start.Before(next):
 		w.State = Pending
+	case start.Before(r.Horizon.Folded) && !start.Before(r.Horizon.Sums):
+		r.foldedWindow(&w)
 	case rec == nil || start.Before(r.Horizon.Sums):
 		w.State = Expired
 		if start.Before(r.Horizon.Sums) { // windows may have had another length then
@@ -206,7 +237,7 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	for _, rec := range r.lost[firstAfter(r.lost, from):] {
 		add(clock.Later(rec.Start, horizon), rec.End, Lost, mark.ReadLoss(rec.Lost))
 	}
-	for _, rec := range r.models {
+	for _, rec := range r.touching(from, to) {
 		if models && rec.ModelLost {
 			add(clock.Later(rec.Oldest, horizon), clock.Earlier(rec.Newest.Add(rec.Length), r.Next), Lost, mark.ModelLost.Reason())
 		}
@@ -243,6 +274,9 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 			}
 		}
 	}
+	for _, run := range r.pastRuns(pastIncomplete, from, to) {
+		add(run.Start, run.End, run.Reason)
+	}
 	r.markRestored(add)
 	r.markRefused(add)
 	if r.Unread != nil && !r.Unread.IsZero() { // it may hold late spans
@@ -257,4 +291,9 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 	}
 	slices.SortFunc(runs, mark.Compare)
 	return mark.Join(runs)
+}
+
+// overlapping returns those of some records, which are in order, whose own windows overlap a range.
+func overlapping(records []*Record, from, to time.Time) []*Record {
+	return within(records[firstAfter(records, from):], time.Time{}, to)
 }

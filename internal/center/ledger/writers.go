@@ -111,8 +111,9 @@ func (b *transaction) noteWriters(a *arrival, judged bool) {
 	rec.Sealer, rec.Stamps, rec.Knew, rec.LeftBy = a.Sealer, allStamps(&a.Entry), lately(&a.Entry), leftBy(&a.Entry)
 	if !rec.Fresh && rec.Stamps != (spool.Stamps{}) {
 		rec.ReplaysFrom = b.before.Next
-		if i := slices.IndexFunc(b.before.Records, func(old *Record) bool { return old.mayBeReplayedBy(&a.Entry) }); i >= 0 {
-			rec.ReplaysFrom = b.before.Records[i].Start
+		all := slices.Concat(b.before.folded, b.before.Records)
+		if i := slices.IndexFunc(all, func(old *Record) bool { return old.mayBeReplayedBy(&a.Entry) }); i >= 0 {
+			rec.ReplaysFrom = all[i].Start
 		}
 	}
 	b.head.Writers = b.head.Writers.with(&a.Entry, rec, b.head.Broke)

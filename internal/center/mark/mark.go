@@ -95,6 +95,15 @@ const (
 	JoinsLost       Code = "joins-lost"
 )
 
+// The reasons for which live counts may be missing or too low.
+const (
+	NoLiveCounts  Code = "no-live-counts"
+	WritersSilent Code = "writers-silent"
+	LiveRefused   Code = "live-refused"
+	LiveFolded    Code = "live-folded"
+	LiveCoarsened Code = "live-coarsened"
+)
+
 // The reasons for which calls may be missing or misplaced.
 const (
 	NotJoinedYet    Code = "not-joined-yet"
@@ -148,7 +157,19 @@ const (
 	PartOfWindow   Code = "part-of-window"
 	CoarseStacks   Code = "stacks-coarsened"
 	NoExactCounts  Code = "no-exact-counts"
+	DetailsGone    Code = "details-expired"
+	CountedOnly    Code = "counted-only"
+	OtherCounted   Code = "other-end-counted"
 )
+
+// Widened only explains an answer, which lacks no data for it. Its Detail is the stored step.
+const Widened Code = "widened"
+
+// Explains reports whether an answer with a mark of this code is whole.
+func (c Code) Explains() bool { return c == Widened }
+
+// LacksTraces reports whether c marks an answer that lacks traces, or parts of them, which a region only counted.
+func (c Code) LacksTraces() bool { return c == CountedOnly || c == OtherCounted }
 
 // TurnedAway reports whether c marks a time in which a region did not take what senders had for it.
 func (c Code) TurnedAway() bool { return c == Down || c == PushedBack }

@@ -49,6 +49,12 @@ var sentences = map[Code]string{
 	MadeAgain:       "the model of {detail} was applied and also made again, so some spans may be counted twice",
 	JoinsLost:       "the center lost some calls between regions or windows",
 
+	NoLiveCounts:  "the center has no live counts of that time",
+	WritersSilent: "the live counts may be too low, as they lack those of {detail}",
+	LiveRefused:   "the live counts may be too low, as the region turned senders away",
+	LiveFolded:    "some services' live counts are under (other services), for lack of room",
+	LiveCoarsened: "the live durations are within {detail}, to fit the link",
+
 	NotJoinedYet:    "calls from windows that are not delivered or not joined yet may be missing",
 	OtherLost:       "calls may be missing, as windows of {other} are lost",
 	OtherIncomplete: "calls may be missing, as windows of {other} are incomplete",
@@ -90,7 +96,11 @@ var sentences = map[Code]string{
 	Filling:        "the service's spans usually come late, so more are to come",
 	PartOfWindow:   "the range cuts a window, in which regenerated times are not exact, so some traces may be from outside the range",
 	CoarseStacks:   "stacks were coarsened, so light functions may be missing",
+	CountedOnly:    "the region was overloaded and only counted some traces, which are in no tree, call or attribute value; {detail}",
+	OtherCounted:   "traces that cross into {other} may be in pieces, as that region was overloaded and only counted some; there, {detail}",
 	NoExactCounts:  "an earlier release summed some of these windows, so what was sent and received in those is not known",
+	DetailsGone:    "profiles or values that came late or early were in a model that expired before they were kept",
+	Widened:        "data of this age is kept in steps of {detail}, so the range or the step was widened to those",
 }
 
 // String returns the reason as a sentence for a person.

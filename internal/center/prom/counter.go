@@ -126,7 +126,7 @@ func (src *source) warnOfBadClocks(ctx context.Context, q query.SumsQuery, g gro
 	if len(g.list) == 0 {
 		return nil
 	}
-	q.From, q.To = g.list[0].from, g.list[len(g.list)-1].to
+	q.From, q.To, q.Shifts = g.list[0].from, g.list[len(g.list)-1].to, g.shifts
 	found, err := src.BadClocks(ctx, g.regions, q)
 	src.note(&src.warnings, api.Warnings(query.Coverage{BadClocks: found})...)
 	return err

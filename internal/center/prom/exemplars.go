@@ -57,7 +57,7 @@ func (s *Server) exemplars(r *http.Request) (*reply, error) {
 		ms := newMatchers(given)
 		for _, m := range ms.metrics() {
 			key := fmt.Sprint(m.name, ms)
-			if m.kind != "histogram" || m.edges || seen[key] || len(seen) == exemplarSelectors || s.cfg.Examples == nil {
+			if m.kind != "histogram" || m.live || m.edges || seen[key] || len(seen) == exemplarSelectors || s.cfg.Examples == nil {
 				continue
 			}
 			seen[key] = true
@@ -83,7 +83,7 @@ func (s *Server) exemplarsOf(ctx context.Context, m *metric, ms matchers, named 
 			return nil, err
 		}
 		return src.dimensions(ctx, new(selector), m)
-	})
+	}, s.light)
 	if err != nil || !q.From.Before(q.To) {
 		return nil, err
 	}

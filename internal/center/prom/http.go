@@ -44,12 +44,14 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	}
 }
 
+const maxBodyBytes = 16 * maxQueryBytes
+
 type handler func(*http.Request) (*reply, error)
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
-	r.Body = http.MaxBytesReader(w, r.Body, 16*maxQueryBytes)
+	r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
 	answer, err := h.call(r)
 	if err == nil {
 		answer.write(w)

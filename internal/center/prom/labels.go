@@ -101,6 +101,12 @@ func (f *finder) region(ctx context.Context, s *selector, r *ledger.Region) erro
 	}
 	known := map[reading][]*query.Series{}
 	for _, m := range s.matchers.metrics() {
+		if m.live {
+			if err := f.findLive(ctx, s, m, r.Name); err != nil {
+				return err
+			}
+			continue
+		}
 		if m.dialect == nil {
 			for _, state := range s.gaugeStates(m) {
 				if err := f.add(s, labels.NewBuilder(gaugeLabels(m, r, state))); err != nil {
@@ -183,7 +189,7 @@ func (s *Server) series(r *http.Request) (*reply, error) {
 func (s *Server) values(ctx context.Context, l lookup, label string) (values []string, err error) {
 	if len(l.selectors) == 0 { // no need to read the same rows for every metric
 		for _, m := range slices.Backward(catalog) {
-			if label == labelName && !m.alias {
+			if label == labelName && !m.alias && (!m.live || s.cfg.Live != nil) {
 				values = append(values, m.name)
 			} else if l.selectors == nil && !m.exact && m.mayHave(label) {
 				l.selectors = []matchers{{labels.MustNewMatcher(labels.MatchEqual, labelName, m.name)}}

@@ -21,7 +21,7 @@ const leastBacklog = 20
 
 // lateIn reads what the models of some windows brought for earlier ones, or for those before q.To if that is set.
 func (src *source) lateIn(ctx context.Context, g group, q query.SumsQuery, from, to time.Time) (map[query.Labels]query.Point, error) {
-	q.From, q.To, q.Step, q.ModelsFrom, q.ModelsTo = time.Time{}, cmp.Or(q.To, from), 0, from, to
+	q.From, q.To, q.Step, q.ModelsFrom, q.ModelsTo, q.Unmarked = time.Time{}, cmp.Or(q.To, from), 0, from, to, true
 	series, err := src.Sums(ctx, g.regions, q)
 	late := make(map[query.Labels]query.Point, len(series))
 	for _, s := range series {
@@ -38,7 +38,8 @@ func (src *source) caughtUp(ctx context.Context, s *selector, m *metric, g group
 		return nil, nil
 	}
 	q := s.services(m).SumsQuery
-	q.By, q.CountsOnly, q.WithoutLost, q.Brought = query.ByService, true, !st.withLost, s.brought(stretch{})
+	q.By, q.CountsOnly, q.WithoutLost, q.Brought, q.Shifts = query.ByService, true, !st.withLost, s.brought(stretch{}), g.shifts
+	q.Unmarked = true
 	backlog, err := src.lateIn(ctx, g, q, st.from, st.fresh)
 	if err != nil || len(backlog) == 0 {
 		return nil, err
@@ -119,6 +120,7 @@ func (src *source) keepToRange(ctx context.Context, s *selector, q query.SumsQue
 	}
 	windows := uint64(st.to.Sub(st.from) / g.regions[0].Length)
 	q.From, q.To, q.Step, q.ModelsFrom, q.ModelsTo = time.Time{}, st.from, query.PerWindow, st.from.Add(-query.LateReach), st.to
+	q.Unmarked = true
 	joins := q
 	joins.Withdrawals, joins.Brought = true, func(r *ledger.Region, first, end, from, to time.Time) []ledger.Piece {
 		return s.calls[r].Joins(first, end, from, to)
@@ -140,7 +142,8 @@ func (src *source) keepToRange(ctx context.Context, s *selector, q query.SumsQue
 	if err != nil || len(most) == 0 {
 		return err
 	}
-	q.From, q.To, q.ModelsFrom, q.CountsOnly = oldest, st.to, oldest, true
+	// The oldest window differs from run to run. The range stays open at its start, since each length would get a running sum of its own.
+	q.To, q.ModelsFrom, q.CountsOnly = st.to, oldest, true
 	kept, err := src.Sums(ctx, g.regions, q)
 	for _, series := range kept {
 		worst, draining := most[series.Labels]

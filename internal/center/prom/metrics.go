@@ -10,6 +10,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/link/live"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -29,7 +30,7 @@ const (
 // KindLabels are the values of the label span_kind, by span.Kind.
 var KindLabels = []string{"SPAN_KIND_UNSPECIFIED", "SPAN_KIND_INTERNAL", "SPAN_KIND_SERVER", "SPAN_KIND_CLIENT", "SPAN_KIND_PRODUCER", "SPAN_KIND_CONSUMER"}
 
-var statusLabels = []string{"STATUS_CODE_UNSET", "STATUS_CODE_OK", "STATUS_CODE_ERROR"}
+var statusLabels = live.StatusLabels[:]
 
 func statusLabel(s span.Status) string { return statusLabels[int(s)%len(statusLabels)] }
 
@@ -69,6 +70,7 @@ type metric struct {
 	help         string
 	exact        bool // selected only by its exact name
 	alias        bool // and not listed
+	live         bool // see live.go
 
 	// A counter has a dialect.
 	*dialect
@@ -93,6 +95,7 @@ var catalog = slices.Concat(
 		{name: "traces_span_metrics_duration_bucket", dialect: collector, measure: classic, unit: time.Millisecond, exact: true, alias: true},
 	},
 	windowMetrics,
+	liveMetrics,
 )
 
 var counters = slices.Concat(
@@ -150,6 +153,9 @@ func (m *metric) labelNames() []string {
 		} else if m.spansAtEnd != 0 {
 			names = append(names, labelNested)
 		}
+	}
+	if m.live && m.counts() {
+		names = append(names, collector.service, labelStatus)
 	}
 	if m.measure == classic {
 		names = append(names, labelBound)

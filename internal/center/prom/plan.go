@@ -189,7 +189,7 @@ func (p *plan) selector(e *parser.Expr) *selector {
 			p.rewrite(&n.Expr)
 			return new(selector)
 		}
-		if len(s.metrics) == 1 && s.metrics[0].dialect != nil {
+		if len(s.metrics) == 1 && s.metrics[0].counts() {
 			s.keep = func(label string) bool { return slices.Contains(n.Grouping, label) != n.Without }
 		}
 		if n.Op == parser.GROUP {
@@ -223,7 +223,7 @@ func (p *plan) rate(e *parser.Expr, call *parser.Call) *selector {
 		return nil
 	}
 	n := matrix.VectorSelector.(*parser.VectorSelector)
-	if slices.ContainsFunc(matchers(n.LabelMatchers).metrics(), func(m *metric) bool { return m.dialect == nil }) {
+	if slices.ContainsFunc(matchers(n.LabelMatchers).metrics(), func(m *metric) bool { return !m.counts() }) {
 		return nil
 	}
 	s := p.add(n)

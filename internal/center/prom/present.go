@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
@@ -70,15 +72,26 @@ func (src *source) delivered(s *selector, r *ledger.Region) time.Time {
 
 // findFilled sets s.filled, s.filling and s.late, for a query that looks no further than last.
 func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) error {
+	if s.isLive() { // no window holds it back
+		return nil
+	}
 	s.filled, s.filling, s.late = map[*ledger.Region]time.Time{}, map[*ledger.Region]time.Time{}, map[*ledger.Region]*query.Lateness{}
 	s.calls = map[*ledger.Region]callsOf{}
 	var latest time.Duration
+	var reading errgroup.Group
 	for _, r := range src.regions(s) {
 		s.filled[r], s.filling[r] = src.delivered(s, r), r.Next
 		if len(s.metrics) == 0 || s.metrics[0].dialect == nil || r.Epoch == 0 || !last.After(r.Next.Add(-query.LateReach)) {
 			continue
 		}
-		s.late[r] = src.lateness(s, r)
+		lateness := src.lateness(s, r)
+		s.late[r] = lateness
+		reading.Go(func() error { _, err := lateness.Filling(ctx); return err }) // which remembers the models that it reads
+	}
+	if err := reading.Wait(); err != nil {
+		return err
+	}
+	for r := range s.late {
 		late, err := s.late[r].Longest(ctx, r.Next)
 		if err != nil {
 			return err

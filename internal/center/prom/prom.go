@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/recent"
 	"tracefold/internal/center/runs"
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	MaxSamples int
 	// Runs has the earlier runs of rules, and must be shared. Without it, a Server knows only those that it answered.
 	Runs *runs.Log
+	// Live has the live counts. Without it there are none.
+	Live *recent.Store
 }
 
 // Server answers queries. It is safe for concurrent use.
@@ -45,12 +48,14 @@ type Server struct {
 	engine          *promql.Engine
 	parser          parser.Parser
 	running, graphs *semaphore.Weighted
+	light, live     *semaphore.Weighted // see isLight and isLiveRule
 	sharesRuns      bool
 }
 
 // New returns a server of what data holds.
 func New(data *query.Engine, cfg Config) *Server {
 	s := &Server{cfg: cfg, data: data, parser: parser.NewParser(parser.Options{}), running: semaphore.NewWeighted(maxRunning), graphs: semaphore.NewWeighted(maxGraphs)}
+	s.light, s.live = semaphore.NewWeighted(maxRunning), semaphore.NewWeighted(maxRunning)
 	if s.sharesRuns = cfg.Runs != nil; !s.sharesRuns {
 		s.cfg.Runs = runs.New(cfg.Window)
 	}
@@ -88,16 +93,47 @@ func (s *Server) Run(ctx context.Context, q Query) (*Result, error) {
 		return nil, err
 	}
 	evaluate := func(ctx context.Context, src *source) (*Result, error) { return s.evaluate(ctx, src, q) }
-	if q.Step > 0 {
-		return read(ctx, s, evaluate, s.graphs)
+	switch {
+	case q.isLiveRule():
+		return read(ctx, s, evaluate, s.live)
+	case s.isLight(q):
+		return read(ctx, s, evaluate, s.light)
+	case q.Step > 0:
+		return read(ctx, s, evaluate, s.graphs, s.running)
 	}
 	return read(ctx, s, evaluate)
 }
 
-// read calls fn with a source, when it is the query's turn in each of queues and among all queries.
+// isLight reports whether a query is about one service and few windows. Such queries have a queue of their own, so they wait for no others.
+func (s *Server) isLight(q Query) bool {
+	const few = 360
+	expr, err := s.parser.ParseExpr(q.Text)
+	if err != nil || q.Step > 0 && q.End.Sub(q.Start) > few*min(s.cfg.Window, 4*q.Step) {
+		return false
+	}
+	light := true
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.SubqueryExpr:
+			light = false
+		case *parser.MatrixSelector:
+			light = light && n.Range <= few*s.cfg.Window
+		case *parser.VectorSelector:
+			names := func(label string) bool { return matchers(n.LabelMatchers).only(label) != "" }
+			light = light && slices.ContainsFunc([]string{collector.service, tempo.service, graph.service, graph.name}, names)
+		}
+		return nil
+	})
+	return light
+}
+
+// read calls fn with a source, when it is the query's turn in each of some queues, or without any, in the usual one.
 func read[T any](ctx context.Context, s *Server, fn func(context.Context, *source) (T, error), queues ...*semaphore.Weighted) (T, error) {
+	if queues == nil {
+		queues = append(queues, s.running)
+	}
 	return query.Read(ctx, s.data, func(ctx context.Context, snapshot *query.Snapshot) (T, error) {
-		for _, queue := range append(queues, s.running) {
+		for _, queue := range queues {
 			if err := queue.Acquire(ctx, 1); err != nil {
 				return *new(T), err
 			}

@@ -42,17 +42,50 @@ type stretch struct {
 type group struct {
 	regions []*ledger.Region
 	list    []stretch
+	// alike is the regions of all groups that are added to this one, and in which the same hours make a series exist.
+	// Unlike the groups, they stay the same while one region after another delivers.
+	alike []*ledger.Region
+	// shifts has the regions whose one stretch is so much later than that of the list. A rule reads each region's last deliveries.
+	// If regions changed groups as they delivered, both groups' running sums would have to take in or give up a whole range.
+	shifts map[string]time.Duration
+}
+
+// shiftTo reports whether another list is the group's, moved by some time.
+func (g *group) shiftTo(s *selector, list []stretch) (by time.Duration, ok bool) {
+	if len(list) != 1 || len(g.list) != 1 || !list[0].byDelivery || s.readsEdges() {
+		return 0, slices.Equal(g.list, list)
+	}
+	st := g.list[0]
+	by = list[0].to.Sub(st.to)
+	if st.from, st.to = st.from.Add(by), st.to.Add(by); !st.fresh.IsZero() {
+		st.fresh = st.fresh.Add(by)
+	}
+	return by, st == list[0]
 }
 
 func (src *source) groups(s *selector, g *grid, regions []*ledger.Region) (groups []group) {
 	for _, r := range regions {
 		list := src.stretches(s, g, r)
-		i := slices.IndexFunc(groups, func(other group) bool { return !s.keeps(labelRegion) && slices.Equal(other.list, list) })
+		i := slices.IndexFunc(groups, func(other group) bool {
+			_, ok := other.shiftTo(s, list)
+			return ok && !s.keeps(labelRegion) && other.regions[0].Length == r.Length
+		})
 		if i < 0 {
 			i = len(groups)
-			groups = append(groups, group{list: list})
+			groups = append(groups, group{list: list, shifts: map[string]time.Duration{}})
 		}
 		groups[i].regions = append(groups[i].regions, r)
+		groups[i].shifts[r.Name], _ = groups[i].shiftTo(s, list)
+	}
+	for _, r := range regions {
+		own := groups[slices.IndexFunc(groups, func(g group) bool { return slices.Contains(g.regions, r) })]
+		for i, other := range groups {
+			if other.regions[0] == own.regions[0] || !s.keeps(labelRegion) && slices.EqualFunc(own.list, other.list, func(a, b stretch) bool {
+				return a.slot == b.slot && a.known == b.known && a.since.Equal(b.since) && a.until.Equal(b.until)
+			}) {
+				groups[i].alike = append(groups[i].alike, r)
+			}
+		}
 	}
 	return groups
 }
@@ -73,6 +106,7 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 	}
 	first, last := all[0].from, all[len(all)-1].to
 	src.warn(s, r, first, last)
+	src.noteWidening(s, g, r, first, last)
 	if s.mode == total { // a counter may start at any time, so only those at which it is read matter
 		src.warnOfHistory(r, all[0].to)
 	} else {
@@ -92,19 +126,38 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 		st.scale, st.known = 1, st.to.After(r.First) && !st.onlyJoins() || s.mode == total && st.to.Equal(r.First)
 		switch {
 		case s.mode == rate:
+			begun := st.from
 			if st.known {
-				st.from = clock.Later(st.from, ledger.Floor(r.First, r.Length))
+				begun = clock.Later(st.from, ledger.Floor(r.First, r.Length))
+				st.from, _ = r.Align(begun, st.to)
 			}
-			st.scale = 1 / (st.to.Sub(st.from) - missing(gaps, st.from, st.to)).Seconds()
+			st.scale = 1 / (st.to.Sub(begun) - missing(gaps, begun, st.to)).Seconds()
 		case s.mode == increase && (st.byDelivery || !st.partial):
 			st.scale = float64(s.over) / float64(st.to.Sub(st.from))
 		}
-		st.since, st.until = ledger.Floor(st.from, time.Hour).Add(-time.Hour), ledger.Ceil(st.to, time.Hour).Add(time.Hour)
+		since, until := st.from, st.to
+		if st.byDelivery { // the same for all regions that are on time, whichever has delivered first
+			since, until = clock.Earlier(since, src.instant.Add(-s.over-src.cfg.patience(r.Length))), clock.Later(until, src.instant)
+		}
+		st.since, st.until = ledger.Floor(since, time.Hour).Add(-time.Hour), ledger.Ceil(until, time.Hour).Add(time.Hour)
 		if !math.IsInf(st.scale, 0) {
 			list = append(list, st)
 		}
 	}
 	return list
+}
+
+// noteWidening says so if a selector asks for times within steps that are no longer kept in parts.
+func (src *source) noteWidening(s *selector, g *grid, r *ledger.Region, from, to time.Time) {
+	for _, run := range r.CoarseRuns(from, to) {
+		cuts := func(slot time.Time) bool {
+			end := ledger.Ceil(slot, r.Length).Add(-src.movedBack(s, r))
+			return len(query.Widened(r, []ledger.CoarseRun{run}, 0, end, end.Add(-s.over.Round(r.Length)))) > 0
+		}
+		if s.matrix || s.over == 0 && s.mode != total || s.metrics[0].dialect == nil || slices.ContainsFunc(g.slots, cuts) { // the first three read single windows
+			src.note(&src.infos, api.Warnings(query.Coverage{Notes: query.Widened(r, []ledger.CoarseRun{run}, query.PerWindow)})...)
+		}
+	}
 }
 
 // reachesAhead reports whether a rate has one range, such as today, whose end cannot have been delivered yet.
@@ -179,7 +232,7 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 	q.WithoutLost = s.mode == rate && !g.list[0].withLost
 	st, withdrawn := g.list[0], map[query.Labels]query.Point{} // from the calls that earlier runs saw
 	if st.byDelivery {
-		q.Brought = s.brought(stretch{unshown: st.unshown})
+		q.Brought, q.Shifts = s.brought(stretch{unshown: st.unshown}), g.shifts
 		usual := q
 		q.Brought, q.ModelsFrom, q.ModelsTo = s.brought(st), st.from, st.to
 		whole := q
@@ -209,7 +262,7 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 		if err == nil {
 			err = src.keepToRange(ctx, s, usual, g, withdrawn)
 		}
-		// Newer models are left for the next run. A long range needs roll-ups, which hold them, but they hardly matter to it.
+		// Newer models are left for the next run. A long range needs blocks, which hold them, but they hardly matter to it.
 		if q.ModelsFrom = st.from.Add(-span.MaxEarly - g.regions[0].Length); st.to.Sub(st.from) > time.Hour {
 			q.ModelsTo = time.Time{}
 		}
@@ -228,9 +281,23 @@ func (src *source) tracks(ctx context.Context, s *selector, m *metric, q query.S
 	if s.positive {
 		return all, nil
 	}
-	q.CountsOnly, q.ModelsTo = true, time.Time{}
-	err := read(g.list[0].since, g.list[len(g.list)-1].until, time.Hour, func(t *track, points []query.Point) { t.hours = points })
-	return all, err
+	if len(q.MatchDimensions) == 0 { // or spans that a filter cannot judge may yet make a group's stretches unknown
+		g.regions = g.alike
+	}
+	q.CountsOnly, q.Unmarked, q.ModelsTo, q.Shifts = true, true, time.Time{}, nil
+	// A rule over all services reads each of its few hours by itself, so that it need not read them all again when an hour begins.
+	const longestSplit = 5 * time.Hour
+	since, until := g.list[0].since, g.list[len(g.list)-1].until
+	part := until.Sub(since)
+	if q.Service == "" && part <= longestSplit {
+		part = time.Hour
+	}
+	for ; since.Before(until); since = since.Add(part) {
+		if err := read(since, since.Add(part), time.Hour, func(t *track, points []query.Point) { t.hours = append(t.hours, points...) }); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
 }
 
 type piece struct {
@@ -239,7 +306,7 @@ type piece struct {
 }
 
 // pieces covers stretches with the longest steps that cut through none of their
-// ends, since longer steps read roll-ups in place of windows.
+// ends, since longer steps read blocks in place of windows.
 func pieces(list []stretch) (all []piece) {
 	for len(list) > 0 {
 		cuts, n := []time.Time{list[0].from, list[0].to}, 1

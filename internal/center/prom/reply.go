@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	jsoniter "github.com/json-iterator/go"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/jsonutil"
@@ -44,14 +45,46 @@ func (r *reply) write(w http.ResponseWriter) {
 func (r result) write(out *jsoniter.Stream) {
 	out.WriteRaw(`{"resultType":"` + string(r.kind) + `","result":`)
 	defer out.WriteRaw("}")
-	matrix, ok := r.value.([]promql.Series)
-	if !ok {
-		out.WriteVal(r.value)
-		return
+	switch value := r.value.(type) {
+	case []promql.Series:
+		writeMatrix(out, value)
+	case []promql.Sample:
+		writeVector(out, value)
+	default:
+		out.WriteVal(value)
 	}
+}
+
+// beginSeries opens the object of a series, and writes its labels.
+func beginSeries(out *jsoniter.Stream, metric labels.Labels) {
+	out.WriteRaw(`{"metric":{`)
+	separator := ""
+	metric.Range(func(l labels.Label) {
+		out.WriteRaw(separator)
+		out.WriteStringWithHTMLEscaped(l.Name)
+		out.WriteRaw(":")
+		out.WriteStringWithHTMLEscaped(l.Value)
+		separator = ","
+	})
+	out.WriteRaw("}")
+}
+
+func writeVector(out *jsoniter.Stream, vector []promql.Sample) {
+	writeList(out, vector, func(s promql.Sample) {
+		if beginSeries(out, s.Metric); s.H == nil {
+			out.WriteRaw(`,"value":`)
+			writePoint(out, s.T, s.F, jsonutil.MarshalFloat)
+		} else {
+			out.WriteRaw(`,"histogram":`)
+			writePoint(out, s.T, s.H, jsonutil.MarshalHistogram)
+		}
+		out.WriteRaw("}")
+	})
+}
+
+func writeMatrix(out *jsoniter.Stream, matrix []promql.Series) {
 	writeList(out, matrix, func(s promql.Series) {
-		out.WriteRaw(`{"metric":`)
-		out.WriteVal(s.Metric)
+		beginSeries(out, s.Metric)
 		if len(s.Floats) > 0 {
 			out.WriteRaw(`,"values":`)
 			writeList(out, s.Floats, func(p promql.FPoint) { writePoint(out, p.T, p.F, jsonutil.MarshalFloat) })

@@ -13,7 +13,7 @@ import (
 
 // mayBeRule reports whether a selector is one that a rule counts by delivery.
 func (src *source) mayBeRule(s *selector) bool {
-	return !src.instant.IsZero() && s.mode != total && s.offset == 0 && !s.inSubquery && s.node.Timestamp == nil
+	return !src.instant.IsZero() && !s.isLive() && s.mode != total && s.offset == 0 && !s.inSubquery && s.node.Timestamp == nil
 }
 
 // callsOf is how a rule reads a region's calls.
@@ -116,7 +116,7 @@ func (src *source) busiest(ctx context.Context, s *selector, m *metric, rows *ro
 	var order []query.Labels
 	known := map[query.Labels]bool{}
 	read := func(run stretch) (map[query.Labels][]*track, error) {
-		tracks, err := src.tracks(ctx, s, m, q, group{g.regions, []stretch{run}})
+		tracks, err := src.tracks(ctx, s, m, q, group{g.regions, []stretch{run}, g.alike, g.shifts})
 		bySeries := map[query.Labels][]*track{}
 		for _, t := range tracks {
 			key := rows.series(t.Labels)

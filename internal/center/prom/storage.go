@@ -17,6 +17,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/recent"
 	"tracefold/internal/center/runs"
 )
 
@@ -41,6 +42,8 @@ type source struct {
 
 	keys  []string   // of all dimensions, once they are needed
 	older dimensions // those of otherNames that the query names
+
+	liveViews map[string]recent.View // by region
 
 	err error // of the first read that failed
 
@@ -70,6 +73,9 @@ func (src *source) regions(s *selector) (regions []*ledger.Region) {
 }
 
 func (src *source) read(ctx context.Context, s *selector, hints *storage.SelectHints) (all []promql.Series, err error) {
+	if s.isLive() {
+		return src.readLive(ctx, s, hints)
+	}
 	regions := src.regions(s)
 	if len(regions) == 0 {
 		return nil, nil
@@ -112,6 +118,11 @@ func newGrid(s *selector, hints *storage.SelectHints, regions []*ledger.Region) 
 			window = gcd(window, max(length.Milliseconds(), 1))
 		}
 	}
+	return gridOf(s, hints, window)
+}
+
+// gridOf returns the grid for windows of so many milliseconds.
+func gridOf(s *selector, hints *storage.SelectHints, window int64) (*grid, error) {
 	first, step := hints.Start, hints.Step
 	switch offset := s.node.OriginalOffset.Milliseconds(); {
 	case s.matrix:

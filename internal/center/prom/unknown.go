@@ -49,7 +49,7 @@ func (src *source) checkLabels(ctx context.Context, s *selector) error {
 		}
 		return nil
 	}
-	counts := slices.ContainsFunc(s.matchers.named(), func(m *metric) bool { return m.dialect != nil })
+	counts := slices.ContainsFunc(s.matchers.named(), (*metric).counts)
 	for _, m := range s.matchers {
 		// Dashboards that are made for many targets exclude some, or take all. That leaves out nothing here.
 		harmless := m.Matches("") && (slices.Contains(targetLabels, m.Name) || m.Type == labels.MatchEqual || s.matchers.test(m.Name) == nil || !counts || name == "")

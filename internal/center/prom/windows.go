@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 )
 
@@ -62,9 +61,10 @@ func (src *source) gauge(_ context.Context, s *selector, m *metric, g *grid, reg
 		ends := src.ends(s, g, r)
 		from, to := r.Align(ends[0].Add(-1), ends[len(ends)-1])
 		src.warnOfHistory(r, ends[0])
+		src.noteWidening(s, g, r, from, to)
 		bytes := g.bytes(len(s.gaugeStates(m)))
 		if r.Epoch > 0 {
-			bytes += windowBytes * max(int64(clock.Earlier(to, clock.Later(src.now, r.Next)).Sub(clock.Later(from, r.First))/r.Length), 0)
+			bytes += windowBytes * int64(r.CountWindows(from, to, src.now))
 		}
 		if err := src.Take(bytes); err != nil {
 			return nil, err

@@ -3,18 +3,16 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
 
-	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
 
 // About what these take in memory.
-const seriesBytes, targetBytes, pointBytes, bucketBytes = 250, 80, 120, 16
+const seriesBytes, lineBytes, tallyBytes, targetBytes, pointBytes, bucketBytes = 250, 400, 70, 80, 120, 16
 
 // targets is the tally that each row of a service goes to, or nil for none, by its sums.Row.ID.
 type targets map[string]target
@@ -26,18 +24,35 @@ type target struct {
 	receipt sums.Receipt
 }
 
-// share is the rows of a series whose spans count alike.
+// share is how the spans of some rows count in their series.
 type share struct {
-	Labels
-	withdrawn bool // they count negatively
-	excused   bool // their errors do not count
+	weight    float64 // how many spans each stands for, if the query is Estimated
+	withdrawn bool    // they count negatively
+	excused   bool    // their errors do not count
 }
 
-// tally is a series in the making.
+// compare puts withdrawn shares last, since spans can be taken away only down to none.
+func (s share) compare(other share) int {
+	return cmp.Or(cmp.Compare(bits(s.excused, s.withdrawn), bits(other.excused, other.withdrawn)), cmp.Compare(s.weight, other.weight))
+}
+
+// bits returns a number whose lowest bit is the first flag.
+func bits(flags ...bool) (n int) {
+	for i, set := range flags {
+		if set {
+			n |= 1 << i
+		}
+	}
+	return n
+}
+
+// tally is one adder's rows of one series and share.
 type tally struct {
+	share
+	adder   *adder
 	steps   []step
-	last    int   // the step that was added to last
-	buckets int64 // as last counted in the usage
+	last    int  // the step that was added to last
+	changed bool // since it was last read
 }
 
 type step struct {
@@ -45,159 +60,220 @@ type step struct {
 	sums.Sum
 }
 
-// adder adds rows into series.
+// dropEmpty deletes the steps whose rows were all taken away, and returns the memory that they had.
+func (t *tally) dropEmpty() (bytes int64) {
+	t.steps = slices.DeleteFunc(t.steps, func(s step) bool {
+		if s.Empty() {
+			bytes += pointBytes + int64(s.Bytes())
+		}
+		return s.Empty()
+	})
+	return bytes
+}
+
+// values calls fn with each step's sum, which is valid until it returns.
+func (t *tally) values(s *scratch, settle bool, fn func(start int64, v *sums.Value)) error {
+	var grown int
+	for i := range t.steps {
+		step := &t.steps[i]
+		grown -= step.Bytes()
+		v, err := t.adder.rows.Value(&step.Sum, &s.Scratch, settle)
+		if err != nil {
+			return err
+		}
+		grown += step.Bytes()
+		fn(step.start, v)
+	}
+	if grown != 0 {
+		t.adder.total.bytes.Add(int64(grown))
+	}
+	return nil
+}
+
+// adder adds rows to a total. Without one, it only judges them as its query does.
 type adder struct {
 	SumsQuery
-	engine    *Engine
-	usage     *usage
-	region    string
-	filters   map[string]func(value string) bool // by dimension
-	byOrigin  bool                               // the caller's region matters
-	series    map[share]*tally
-	targets   map[[3]string]targets // by region, with byOrigin, service, and what the file implies
-	last      share
+	engine   *Engine
+	total    *total
+	region   string
+	filters  map[string]func(value string) bool // by dimension
+	byOrigin bool                               // the caller's region matters
+	short    map[stepOf]*shortfall
+
+	targets   map[origin]targets
+	known     int // in all of them
+	keyBytes  int64
+	last      Labels
 	lastTally *tally
-	row       sums.Row
-	rows      sums.Adder
-	waiting   int64 // bytes of the blocks that rows keeps
-	short     map[stepOf]*shortfall
-	doubted   doubtedCalls
-	receives  receiveSpans
-	grown     int64 // bytes not yet counted in usage
+
+	namer    *sums.Namer
+	doubted  doubtedCalls
+	receives receiveSpans
+	edges    edgeCounts
+	outlined map[string][]briefRow
+
+	rows     sums.Adder
+	row      sums.Row
+	sign     int32 // 1 if the rows at hand are to be added, and -1 if they are to be taken away
+	start    int64 // of their step
+	unpacker sums.Unpacker
+	touched  []*tally // those with histograms that may wait
+	waiting  int64    // bytes of the blocks whose histograms wait in rows
+	grown    int64    // bytes not yet counted in the total
 }
 
-func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
-	return &adder{
-		SumsQuery: q, engine: e, usage: u, series: map[share]*tally{}, targets: map[[3]string]targets{},
-		short: map[stepOf]*shortfall{}, doubted: doubtedCalls{}, receives: receiveSpans{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
+func newAdder(e *Engine, q SumsQuery, scopes []scope) *adder {
+	a := &adder{
+		SumsQuery: q, engine: e, targets: map[origin]targets{},
+		doubted: doubtedCalls{}, receives: receiveSpans{}, edges: edgeCounts{}, outlined: map[string][]briefRow{},
+		short: map[stepOf]*shortfall{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
 	}
-}
-
-func (a *adder) addAll(ctx context.Context, scopes []scope, pieces [][]ledger.Piece) ([]*Series, error) {
 	if a.By&ByRegion != 0 { // then it has one scope
 		a.region = scopes[0].Name
 	}
-	var all []heldBy
-	for i, sc := range scopes {
-		for j := range pieces[i] {
-			all = append(all, heldBy{sc.Name, &pieces[i][j]})
-		}
-	}
-	if err := a.noteFolds(ctx, all); err != nil {
-		return nil, err
-	}
-	// Each reader takes a run of one service's blocks. Many services' blocks are too large to read ahead.
-	const run = 8
-	if runs := slices.Collect(slices.Chunk(all, run)); a.Service != "" && len(scopes) > 1 {
-		if err := inOrder(ctx, len(runs), func(i int) (func() error, error) { return a.readAhead(ctx, runs[i]) }, func(add func() error) error { return add() }); err != nil {
-			return nil, err
-		}
-	} else if err := a.read(ctx, all, a.addBlock); err != nil {
-		return nil, err
-	}
-	series, err := a.finish()
-	lacking, lackingErr := a.withoutExactCounts(ctx, all)
-	return append(series, lacking...), cmp.Or(err, lackingErr)
+	return a
 }
 
-// block is one service's rows in a piece, or a part of them.
-type block struct {
-	*sums.Index
-	heldBy
-	service string
-	rows    []byte
+// forgetKeys empties the targets, and returns the memory that they had.
+func (a *adder) forgetKeys() (bytes int64) {
+	bytes, a.keyBytes, a.known, a.targets, a.lastTally = a.keyBytes, 0, 0, map[origin]targets{}, nil
+	return bytes
 }
 
-func (a *adder) read(ctx context.Context, pieces []heldBy, fn func(block) error) (err error) {
-	for i := 0; i < len(pieces) && err == nil; i++ {
-		s := &scanner{Engine: a.engine, region: pieces[i].region, table: a.Table, exact: a.exact(), service: a.Service, match: a.MatchService}
-		err = s.blocks(ctx, pieces[i].piece, func(x *sums.Index, service string, rows []byte) error {
-			return fn(block{x, pieces[i], service, rows})
-		})
-	}
-	return err
-}
-
-var errFarAhead = errors.New("too many rows to read ahead")
-
-// readAhead reads some pieces, and returns what adds them. If they are too large to hold, that reads them again.
-func (a *adder) readAhead(ctx context.Context, pieces []heldBy) (add func() error, _ error) {
-	var blocks []block
-	var held int64
-	err := a.read(ctx, pieces, func(b block) error {
-		if blocks, held = append(blocks, b), held+int64(len(b.rows)); held > a.engine.limits.MemoryBytes/16 {
-			return errFarAhead
+// addBlocks adds the rows that their changes bring, and takes away those that they drop. What the total grows by counts in u.
+func (a *adder) addBlocks(ctx context.Context, blocks [][]block, u *usage) error {
+	var b *block
+	keep := func(window time.Time) bool {
+		if a.sign = b.sign(window); a.sign != 0 {
+			a.start = a.startOf(b.date(window, a.sign))
 		}
-		return nil
-	})
-	if errors.Is(err, errFarAhead) {
-		return func() error { return a.read(ctx, pieces, a.addBlock) }, nil
+		return a.sign != 0
 	}
-	return func() (err error) {
-		for i := 0; i < len(blocks) && err == nil; i++ {
-			err = a.addBlock(blocks[i])
+	addPart := func(rows []byte) error {
+		shown, err := b.view.show(b.Index, a.namer, sums.Block{Service: b.service, Rows: rows})
+		err = cmp.Or(err, b.setRestAside(rows))
+		for j := 0; j < len(shown) && err == nil; j++ {
+			err = b.Scan(shown[j].Rows, &a.row, keep, a.open(b, shown[j].Service))
+			a.waiting += int64(len(shown[j].Rows))
+		}
+		if err == nil && a.waiting+a.grown > a.engine.limits.MemoryBytes/32/int64(len(a.total.adders)) {
+			err = cmp.Or(a.settle(u), ctx.Err())
 		}
 		return err
-	}, err
+	}
+	for _, b = range byService(blocks) {
+		if err := a.unpack(b, addPart); err != nil {
+			return err
+		}
+		if err := a.total.pace.advance(len(b.stored), a.engine.limits.Time); err != nil {
+			return err
+		}
+	}
+	return a.countGrowth(u)
 }
 
-func (a *adder) addBlock(b block) error {
-	if err := b.Scan(b.rows, &a.row, b.piece.Keep, a.open(b)); err != nil {
+// byService puts together each service's blocks of some files. Their rows mostly have the same targets, which are then in the processor's cache.
+func byService(files [][]block) (all []*block) {
+	for _, blocks := range files {
+		for i := range blocks {
+			all = append(all, &blocks[i])
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *block) int { return strings.Compare(a.service, b.service) })
+	return all
+}
+
+// unpack calls fn with a block's rows as they are stored, in parts if they are many.
+func (a *adder) unpack(b *block, fn func(rows []byte) error) error {
+	table, grain := b.view.table, grainOf(b.piece(), a.CountsOnly)
+	switch {
+	case b.parts != nil:
+		return b.parts(fn)
+	case a.forOutlines && !a.CountsOnly || sums.HasParts(table, b.stored):
+		return b.PartsAs(table, b.stored, grain)(fn)
+	}
+	rows, err := a.unpacker.Unpack(b.Index, table, b.stored, grain) // only outlines keep parts of rows
+	if err != nil {
 		return err
 	}
-	a.waiting += int64(len(b.rows))
-	err := a.usage.take(a.grown)
-	a.grown = 0
-	if err == nil && a.waiting > a.engine.limits.MemoryBytes/64 {
-		err = a.settle()
-	}
-	return err
+	return fn(rows)
 }
 
-func (a *adder) open(b block) func(*sums.Row) {
-	region, service, implied := b.region, b.service, b.Implied()
-	if a.By&ByService == 0 {
-		service = ""
+// origin is as much of where a row comes from as decides its target.
+type origin struct {
+	region, service string
+	implied         sums.Dimensions
+}
+
+func (a *adder) originOf(b *block, service string) (o origin) {
+	if a.By&ByService != 0 {
+		o.service = service
 	}
-	if !a.byOrigin {
-		region = ""
+	if a.byOrigin {
+		o.region = b.region
 	}
-	if a.Table != sums.Rows {
-		implied = ""
+	if a.Table == sums.Rows {
+		o.implied = b.Implied()
 	}
-	at := [...]string{region, service, string(implied)}
-	known := a.targets[at]
+	return o
+}
+
+func (a *adder) targetsOf(b *block, service string) targets {
+	o := a.originOf(b, service)
+	known := a.targets[o]
 	if known == nil {
-		known = targets{}
-		a.targets[at] = known
+		known, o.service = targets{}, strings.Clone(o.service) // or it would keep a whole index
+		a.targets[o] = known
 	}
+	return known
+}
+
+// open returns what adds the rows that a block shows for a service.
+func (a *adder) open(b *block, service string) func(*sums.Row) {
+	if a.forEvidence {
+		return a.openEdges(b.view.exact, service)
+	} else if a.forOutlines {
+		return a.openOutline(service)
+	}
+	known, calls := a.targetsOf(b, service), a.calls()
 	return func(r *sums.Row) {
-		s, ok := known[string(r.ID())]
+		if calls && r.Kind == sums.ToService && a.CallerSide != (r.Marks&sums.CallerSide != 0) {
+			return // the other view of the same calls
+		}
+		to, ok := known[string(r.ID())]
 		if !ok {
-			if a.calls() && r.Kind == sums.ToService && a.CallerSide != (r.Marks&sums.CallerSide != 0) {
-				return // the other view of the same calls
-			}
-			k := r.Key()
-			k.Dimensions += implied
-			if s.tally = a.target(region, service, k); s.tally != nil && a.calls() {
-				s.doubt, s.sign = k.Doubt(), 1-2*int64(k.Marks&sums.Withdrawn/sums.Withdrawn)
-			}
-			if s.tally != nil && a.calls() && k.Kind == sums.FromTopic {
-				s.receipt = k.Receiver(a.Table, b.service).Receipt()
-			}
-			known[string(r.ID())] = s
-			a.grown += targetBytes + int64(len(r.ID()))
+			to = a.learn(known, b, service, r)
 		}
-		if s.tally != nil && s.receipt != sums.LeftOut {
-			a.add(s.tally, r)
+		if to.tally != nil && to.receipt != sums.LeftOut {
+			a.add(to.tally, r)
 		}
-		if s.receipt != "" && a.withReceivers && r.Marks&sums.Unknown == 0 && b.service != sums.OtherTopics && string(r.Name) != sums.OtherTopics {
-			a.addReceives(receiverIn{b.region, r.Key().Receiver(a.Table, b.service)}, window{r.Window.UnixNano(), b.piece.Record == nil}, s.sign*int64(r.Value(false).Count))
+		if to.receipt != "" && a.withReceivers && r.Marks&sums.Unknown == 0 && service != sums.OtherTopics && string(r.Name) != sums.OtherTopics {
+			a.addReceives(receiverIn{b.region, r.Key().Receiver(a.Table, strings.Clone(service))}, b.windowOf(r), a.callsIn(to, r))
 		}
-		if s.doubt != "" {
-			a.doubted[doubtedStep{stepOf{b.region, "", a.startOf(r.Window)}, s.doubt}] += s.sign * int64(r.Value(false).Count)
+		if to.doubt != "" {
+			a.doubted.add(doubtedStep{stepOf{b.region, "", a.start}, to.doubt}, a.callsIn(to, r))
 		}
 	}
+}
+
+// callsIn returns by how much a row of calls changes their number.
+func (a *adder) callsIn(to target, r *sums.Row) int64 {
+	return int64(a.sign) * to.sign * int64(r.Value(false).Count)
+}
+
+// learn finds the target of a row that is not among the known ones.
+func (a *adder) learn(known targets, b *block, service string, r *sums.Row) (to target) {
+	k, o := r.Key(), a.originOf(b, service)
+	k.Dimensions += o.implied
+	if to.tally = a.target(o.region, o.service, k); to.tally != nil && a.calls() {
+		to.doubt, to.sign = k.Doubt(), 1-2*int64(k.Marks&sums.Withdrawn/sums.Withdrawn)
+		if k.Kind == sums.FromTopic {
+			to.receipt = k.Receiver(a.Table, service).Receipt()
+		}
+	}
+	bytes := targetBytes + int64(len(r.ID()))
+	known[string(r.ID())], a.known, a.keyBytes, a.grown = to, a.known+1, a.keyBytes+bytes, a.grown+bytes
+	return to
 }
 
 // takes applies the filters that are not about dimensions.
@@ -207,7 +283,8 @@ func (a *adder) takes(k sums.Key) bool {
 
 // takesSpans is takes whatever the name.
 func (a *adder) takesSpans(k sums.Key) bool {
-	return a.takesKind(k) && a.takesEnd(k.Status) && (a.MatchNested == nil || a.MatchNested(k.Marks&sums.Nested != 0))
+	return a.takesKind(k) && a.takesEnd(k.Status) && (a.MatchNested == nil || a.MatchNested(k.Marks&sums.Nested != 0)) &&
+		(a.MatchRoot == nil || a.MatchRoot(k.Marks&sums.Root != 0))
 }
 
 // takesEnd reports whether a query of the exact counts takes what a row counts. Any other query does.
@@ -240,36 +317,34 @@ func (a *adder) target(region, service string, k sums.Key) *tally {
 			return nil
 		}
 	}
-	s, judged := share{a.labels(region, service, k), k.Marks&sums.Withdrawn != 0 != a.Withdrawals, a.CalleeSide && k.Marks&sums.CallerFailed != 0}, true
+	l, judged := a.labels(region, service, k), true
+	s := share{withdrawn: k.Marks&sums.Withdrawn != 0 != a.Withdrawals, excused: a.CalleeSide && k.Marks&sums.CallerFailed != 0}
 	for key, takes := range a.filters {
 		value, known := a.dimension(region, k, key)
 		if judged = judged && known; known && !takes(value) {
 			return nil
 		}
 	}
-	if !judged {
-		s.Labels = Labels{Region: a.region, Unjudged: true}
+	switch {
+	case !judged:
+		l = Labels{Region: a.region, Unjudged: true}
+	case a.By&ByWeight != 0:
+		l.Weight = k.Dimensions.Weight()
+	case a.Estimated:
+		s.weight = k.Dimensions.Weight()
 	}
-	if a.By&ByWeight != 0 && judged {
-		s.Weight = k.Dimensions.Weight()
+	if a.lastTally == nil || a.lastTally.share != s || a.last != l { // neighbouring rows mostly go together
+		l.Service = strings.Clone(l.Service) // or it would keep a whole index
+		a.last, a.lastTally = l, a.total.tally(a, l, s)
 	}
-	if s == a.last && a.lastTally != nil { // neighbouring rows mostly go together
-		return a.lastTally
-	}
-	t := a.series[s]
-	if t == nil {
-		s.Service, t = strings.Clone(s.Service), new(tally) // or it would keep a whole index
-		a.series[s] = t
-		a.grown += seriesBytes
-	}
-	a.last, a.lastTally = s, t
-	return t
+	return a.lastTally
 }
 
 func (a *adder) labels(region, service string, k sums.Key) Labels {
 	l := Labels{
 		Region: a.region, Service: service,
 		Nested: a.By&ByNested != 0 && k.Marks&sums.Nested != 0, Refused: a.By&ByRefused != 0 && k.Marks&sums.Refused != 0,
+		Root: a.By&ByRoot != 0 && k.Marks&sums.Root != 0,
 	}
 	if a.By&ByName != 0 {
 		l.Name = k.Name
@@ -314,7 +389,7 @@ func (a *adder) timeOf(start int64) time.Time {
 }
 
 func (a *adder) add(t *tally, r *sums.Row) {
-	start := a.startOf(r.Window)
+	start := a.start
 	at := func(i int) bool { return i < len(t.steps) && t.steps[i].start == start }
 	if at(t.last + 1) {
 		t.last++
@@ -324,91 +399,33 @@ func (a *adder) add(t *tally, r *sums.Row) {
 			t.steps, a.grown = slices.Insert(t.steps, t.last, step{start: start}), a.grown+pointBytes
 		}
 	}
-	a.rows.Add(&t.steps[t.last].Sum, r, !a.CountsOnly)
+	if a.rows.Add(&t.steps[t.last].Sum, r, a.sign, !a.CountsOnly); !t.changed {
+		t.changed, a.touched = true, append(a.touched, t)
+	}
 }
 
 // settle decodes the histograms that wait.
-func (a *adder) settle() error {
-	for _, t := range a.series {
-		before := t.buckets
-		t.buckets = 0
-		for i := range t.steps {
-			v, err := a.rows.Finish(&t.steps[i].Sum)
-			if err != nil {
+func (a *adder) settle(u *usage) error {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	for i := 0; i < len(a.touched) && !a.CountsOnly; i++ {
+		for j := range a.touched[i].steps {
+			sum := &a.touched[i].steps[j].Sum
+			before := sum.Bytes()
+			if err := a.rows.Settle(sum, &s.Scratch); err != nil {
 				return err
 			}
-			t.buckets += int64(cap(v.Durations))
-		}
-		if err := a.usage.take(bucketBytes * (t.buckets - before)); err != nil {
-			return err
+			a.grown += int64(sum.Bytes() - before)
 		}
 	}
 	a.rows.Reset()
 	a.waiting = 0
-	return nil
+	return a.countGrowth(u)
 }
 
-func (a *adder) finish() ([]*Series, error) {
-	if err := a.settle(); err != nil {
-		return nil, err
-	}
-	all, byLabels := make([]*Series, 0, len(a.series)), map[Labels]*Series{}
-	for _, withdrawn := range []bool{false, true} {
-		for sh, t := range a.series {
-			if sh.withdrawn != withdrawn {
-				continue
-			}
-			s := byLabels[sh.Labels]
-			if s == nil {
-				s = &Series{sh.Labels, make([]Point, 0, len(t.steps))}
-				all, byLabels[sh.Labels] = append(all, s), s
-			}
-			for i := range t.steps {
-				v, _ := a.rows.Finish(&t.steps[i].Sum) // it is settled
-				if sh.excused {
-					v.Errors = 0
-				}
-				s.add(a.timeOf(t.steps[i].start), v, withdrawn)
-			}
-		}
-	}
-	slices.SortFunc(all, func(a, b *Series) int {
-		if a.Service != b.Service {
-			return cmp.Compare(a.Service, b.Service)
-		}
-		if a.Name != b.Name {
-			return cmp.Compare(a.Name, b.Name)
-		}
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Dimensions, b.Dimensions), cmp.Compare(a.flags(), b.flags()),
-			cmp.Compare(a.Weight, b.Weight))
-	})
-	return slices.Concat(a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), a.doubts(), a.receivers()), nil
-}
-
-func (l *Labels) flags() (bits int) {
-	for i, set := range [...]bool{l.Nested, l.Refused, l.Unknown, l.Unjudged} {
-		if set {
-			bits |= 1 << i
-		}
-	}
-	return bits
-}
-
-// add adds v to the point at start, or takes it away. It may keep it.
-func (s *Series) add(start time.Time, v *sums.Value, withdrawn bool) {
-	i, found := len(s.Points), false
-	if i > 0 && !s.Points[i-1].Start.Before(start) {
-		i, found = slices.BinarySearchFunc(s.Points, start, func(p Point, start time.Time) int { return p.Start.Compare(start) })
-	}
-	if !found {
-		if s.Points = slices.Insert(s.Points, i, Point{Start: start}); !withdrawn {
-			s.Points[i].Value = *v
-			return
-		}
-	}
-	if !withdrawn {
-		s.Points[i].Add(v)
-	} else if s.Points[i].Withdraw(v); s.Points[i].Count == 0 && s.Points[i].Errors == 0 {
-		s.Points = slices.Delete(s.Points, i, i+1)
-	}
+func (a *adder) countGrowth(u *usage) error {
+	grown := a.grown
+	a.grown = 0
+	a.total.bytes.Add(grown)
+	return u.take(grown)
 }

@@ -3,12 +3,13 @@ package query
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
+	"slices"
 	"sync"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/lru"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
 )
 
 // cache keeps what is made from immutable files, up to a number of bytes.
@@ -26,19 +27,26 @@ type cache struct {
 type part struct {
 	file      string
 	offset, n int64
+	grain     sums.Grain // to which the range was unpacked
 }
 
 // answerKey names the answer to a question that depends on nothing but some pieces.
 func answerKey(question string, pieces []ledger.Piece) part {
 	key := codec.AppendBytes(nil, question)
 	for _, p := range pieces {
-		key = binary.AppendUvarint(codec.AppendBytes(key, p.Sums.Name), uint64(len(p.Windows())))
-		for _, w := range p.Windows() {
-			key = binary.AppendVarint(key, w.UnixNano())
-		}
+		key = p.AppendKey(key)
 	}
 	hash := sha256.Sum256(key)
 	return part{file: string(hash[:])}
+}
+
+// heldKey is answerKey for the pieces of several regions.
+func heldKey(question string, held ...[]heldBy) part {
+	var pieces []ledger.Piece
+	for _, h := range slices.Concat(held...) {
+		pieces = append(pieces, *h.piece)
+	}
+	return answerKey(question, pieces)
 }
 
 // entryCost is about what the cache itself takes for an entry.
@@ -94,4 +102,13 @@ func (c *cache) put(p part, value any, bytes int64) {
 		return
 	}
 	c.entries.Add(p, value, int(bytes))
+}
+
+// peek returns the value of p in a cache without a version, if it is there.
+func peek[T any](c *cache, p part) (T, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e, _ := c.entries.Get(p)
+	v, ok := e.(T)
+	return v, ok
 }

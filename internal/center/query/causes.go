@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -73,8 +74,8 @@ type comparison struct {
 
 func (e *Engine) compare(ctx context.Context, f Filter, operation string, most int) (comparison, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) (c comparison, err error) {
-		c = comparison{Comparison: values.NewComparison(), Coverage: s.coverage(true)}
-		if err := s.checkDimensions(ctx, &SumsQuery{Filter: f}); err != nil {
+		c = comparison{Comparison: values.NewComparison(), Coverage: s.marks(about{models: true})}
+		if err := cmp.Or(s.checkDimensions(ctx, &SumsQuery{Filter: f}), s.markCountedOnly(ctx, &c.Coverage)); err != nil {
 			return c, err
 		}
 		chosen, models, err := s.sample(ctx, most)

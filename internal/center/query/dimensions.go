@@ -71,19 +71,6 @@ func (q *SumsQuery) keys() []string {
 	return slices.Concat(slices.Collect(maps.Keys(q.Dimensions)), slices.Collect(maps.Keys(q.MatchDimensions)), q.ByDimensions)
 }
 
-// unmixed returns a scope's region without the roll-ups that cannot tell which rows were split by q's keys. See ledger.Region.Mixed.
-func (e *Engine) unmixed(ctx context.Context, q *SumsQuery, sc scope) (*ledger.Region, error) {
-	if q.calls() || !slices.ContainsFunc(q.keys(), func(key string) bool { return !sums.SplitBy("", key) }) {
-		return sc.Region, nil
-	}
-	return sc.Without(sc.from, sc.to, q.Step, func(u *ledger.Rollup) (bool, error) {
-		return cached(ctx, e.answers, answerKey("mixed "+u.Sums.Name, nil), func() (bool, int64, error) {
-			mixed, err := sc.Mixed(u, func(f ledger.File) (*sums.Index, error) { return e.index(ctx, sc.Name, f) })
-			return mixed, 1, err
-		})
-	})
-}
-
 // CheckDimensions refuses a filter on a key that is no dimension.
 func (e *Engine) CheckDimensions(ctx context.Context, f Filter) error {
 	if f.Kind = ""; len(f.Dimensions) == 0 {
@@ -152,7 +139,7 @@ func (s *selection) unjudged(found *Series, step time.Duration) (runs []ledger.R
 	for _, sc := range s.scopes {
 		from, to := clock.Later(sc.from, sc.First), clock.Earlier(sc.to, sc.Next)
 		if step > 0 {
-			from, to = found.Points[0].Start, found.Points[len(found.Points)-1].Start.Add(max(step, sc.Length))
+			from, to = found.Points[0].Start, pointEnd(sc.Region, found.Points[len(found.Points)-1].Start, step)
 		}
 		if found.Region == "" || found.Region == sc.Name {
 			runs = append(runs, ledger.Range{Region: sc.Name, Start: from, End: to, State: ledger.Applied, Reason: mark.Unjudged.Reason()})

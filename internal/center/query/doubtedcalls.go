@@ -13,10 +13,22 @@ type doubtedStep struct {
 	doubt sums.Doubt
 }
 
+func (d doubtedCalls) add(at doubtedStep, calls int64) {
+	if d[at] += calls; d[at] == 0 {
+		delete(d, at)
+	}
+}
+
 // doubts returns a series that Lacks certainty for each region and reason.
-func (a *adder) doubts() []*Series {
+func (t *total) doubts() []*Series {
+	a, all := t.adders[0], doubtedCalls{}
+	for _, each := range t.adders {
+		for at, calls := range each.doubted {
+			all.add(at, calls)
+		}
+	}
 	steps := map[sums.Doubt]map[stepOf]bool{sums.Guessed: {}, sums.MayCountTwice: {}}
-	for at, calls := range a.doubted {
+	for at, calls := range all {
 		if of, known := steps[at.doubt]; known && calls > 0 {
 			of[at.stepOf] = true
 		}

@@ -69,15 +69,10 @@ func (n *Snapshot) Doubts(ctx context.Context, q SumsQuery) (Doubts, error) {
 }
 
 func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts, error) {
-	if q.Service == "" {
-		if err := s.admit(ctx); err != nil {
-			return nil, err
-		}
-	}
 	e.ledger.Learn(ctx, s.view)
-	inRange, nearby := joinedPieces(s.view, q.Filter)
+	scopes, inRange, nearby := joinedPieces(s.view, q.Filter)
 	judge := func() (Doubts, int64, error) {
-		all, err := e.evidence(ctx, &q, inRange, nearby, &s.usage)
+		all, err := e.evidence(ctx, &q, scopes, inRange, nearby, &s.usage)
 		doubts := all.judge()
 		return doubts, seriesBytes * int64(len(doubts)), err
 	}
@@ -86,15 +81,11 @@ func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts,
 	if q.Unshared || q.MatchService != nil && q.MatchKey == "" {
 		doubts, _, err = judge()
 	} else {
-		var pieces []ledger.Piece
-		for _, h := range slices.Concat(inRange, nearby) {
-			pieces = append(pieces, *h.piece)
-		}
-		question := fmt.Sprintf("doubts %q %d %d %d", q.Service, q.Table, len(inRange), e.ledger.Known().Version())
+		question := fmt.Sprintf("doubts %q %d %d %d", q.Service, q.Table, len(inRange), e.ledger.Known().Names().Version())
 		if q.MatchService != nil {
 			question += q.MatchKey
 		}
-		doubts, err = cached(ctx, e.answers, answerKey(question, pieces), judge)
+		doubts, err = cached(ctx, e.answers, heldKey(question, inRange, nearby), judge)
 	}
 	caller, callee := q.ends()
 	doubts = maps.Clone(doubts)
@@ -105,7 +96,7 @@ func (e *Engine) doubts(ctx context.Context, s *selection, q SumsQuery) (Doubts,
 // joinedPieces returns every region's sums of a filter's range, as far as all regions have joined their calls.
 // Each end's region joins a call by itself, and until both have, the ends disagree. The later windows are marked anyway.
 // nearby has a window more on each side. If the later one is not delivered, it has those of its spans that came with the rest of their traces.
-func joinedPieces(v *ledger.View, f Filter) (inRange, nearby []heldBy) {
+func joinedPieces(v *ledger.View, f Filter) (scopes []scope, inRange, nearby []heldBy) {
 	joined := end
 	for _, r := range v.Regions {
 		if until := v.Joined(r); until.Before(r.Next) {
@@ -115,16 +106,12 @@ func joinedPieces(v *ledger.View, f Filter) (inRange, nearby []heldBy) {
 	for _, r := range v.Regions {
 		from, to := r.Align(clamp(f.From), clamp(cmp.Or(f.To, end)))
 		if to = clock.Earlier(to, ledger.Floor(joined, r.Length)); from.Before(to) {
-			for _, p := range r.JoinedPieces(from, to, 0) {
-				inRange = append(inRange, heldBy{r.Name, &p})
-			}
+			scopes, inRange = append(scopes, scope{r, from, to}), appendHeld(inRange, r.Name, r.JoinedPieces(from, to, 0))
 		}
-		from, to = from.Add(-r.Length), to.Add(r.Length)
-		for _, p := range slices.Concat(r.JoinedPieces(from, to, 0), r.EarlyPieces(from, to)) {
-			nearby = append(nearby, heldBy{r.Name, &p})
-		}
+		from, to = r.Align(from.Add(-r.Length), to.Add(r.Length))
+		nearby = appendHeld(nearby, r.Name, slices.Concat(r.JoinedPieces(from, to, 0), r.EarlyPieces(from, to)))
 	}
-	return inRange, nearby
+	return scopes, inRange, nearby
 }
 
 func (v *evidence) calls() int64    { return v.answered.n + v.open.n }

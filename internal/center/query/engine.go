@@ -1,6 +1,17 @@
-// Package query answers questions about what the center holds. Every answer
-// comes from one moment of the ledger, no earlier than the call, and says which
-// windows it lacks. A node that cannot do that returns an error.
+// Package query answers questions about what the center holds. Every interface, from PromQL to the web pages, reads
+// through its Engine. Counts and percentiles come from the sums (sums.go), traces are regenerated from the models
+// (traces.go), and profiles and attribute values have their own files.
+//
+// # Invariants
+//
+//   - Every answer comes from one snapshot of the ledger, which is no older than the call. A node that cannot be sure of
+//     that returns an error.
+//   - Every answer comes with its marks, which say what it lacks (marks.go). A window that is missing never counts as
+//     zero.
+//   - A query that passes its limits of time or memory fails, and is never cut short in silence (usage.go).
+//
+// The engine stores nothing. Its caches and running sums are in memory, and are made from files that never change. A
+// restart costs only the time to fill them again.
 package query
 
 import (
@@ -16,7 +27,7 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/mark"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
 
@@ -41,13 +52,16 @@ type Engine struct {
 	files  *store.Store
 	limits Limits
 
-	sums, models, answers *cache
-	wide, narrow          chan struct{} // a slot for each query that admit lets in
-	exports               chan struct{} // and for each export, which may last for hours
-	exportWanted          chan struct{} // see exportTurn
-	wideProfile           chan struct{} // and one for a profile of all services, which may take all of a query's memory
-	heavy                 background.Queue
-	taken                 atomic.Int64 // memory, by all queries
+	sums, models, answers, remembered *cache
+	smallReads, largeReads            chan struct{} // see reading
+	turns                             turns
+	running                           runningSums
+	wide, narrow                      chan struct{} // a slot for each query that admit lets in
+	exports                           chan struct{} // and for each export, which may last for hours
+	exportWanted                      chan struct{} // see exportTurn
+	wideProfile                       chan struct{} // and one for a profile of all services, which may take all of a query's memory
+	heavy                             background.Queue
+	taken                             atomic.Int64 // memory, by all queries
 }
 
 // Now returns the center's time, which all its nodes share.
@@ -58,19 +72,36 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 	limits.Time = cmp.Or(limits.Time, 30*time.Second)
 	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, 512<<20)
 	limits.CacheBytes = cmp.Or(limits.CacheBytes, 768<<20)
-	small, cores := limits.CacheBytes/4, max(background.Cores(), 4)
+	part, cores := limits.CacheBytes/16, max(background.Cores(), 4)
 	e := &Engine{
 		ledger: l, files: files, limits: limits,
-		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),
+		sums: newCache(3 * part), models: newCache(6 * part), answers: newCache(2 * part), remembered: newCache(3 * part), running: runningSums{limit: 2 * part},
+		smallReads: make(chan struct{}, cores), largeReads: make(chan struct{}, cores), turns: turns{cores: background.Cores(), applying: l.Applying, behind: l.Behind},
 		wide: make(chan struct{}, cores), narrow: make(chan struct{}, 4*cores), exports: make(chan struct{}, maxExports),
 		exportWanted: make(chan struct{}), wideProfile: make(chan struct{}, 1), heavy: background.NewQueue(background.Cores()),
 	}
-	e.answers.version = e.droppedVersion
+	e.answers.version, e.remembered.version = e.droppedVersion, e.droppedVersion
 	return e
 }
 
+// SumsVersion returns ledger.View.SumsVersion as this node last saw it, the longest window of any region,
+// and a channel that is closed when either may have changed. It asks no other node.
+func (e *Engine) SumsVersion() (version string, window time.Duration, changed <-chan struct{}) {
+	v := e.ledger.Cached()
+	for _, r := range v.Regions {
+		window = max(window, r.Length)
+	}
+	return v.SumsVersion(), window, v.Replaced()
+}
+
+// Applying reports whether the node is summing any model.
+func (e *Engine) Applying() bool { return e.ledger.Applying() }
+
 // ShortFiles returns how many of the center's stored files lack a copy.
 func (e *Engine) ShortFiles() int { return e.files.Short() }
+
+// Upgrade returns the center's group version and its nodes' builds.
+func (e *Engine) Upgrade() coord.Upgrade { return e.ledger.Upgrade() }
 
 // Filter selects data. A zero field does not filter.
 type Filter struct {
@@ -96,14 +127,6 @@ func (f Filter) scope(r *ledger.Region, from, to time.Time) scope {
 // The bounds of an open range.
 var beginning, end = time.Unix(0, 0).UTC(), time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// Coverage says what an answer lacks, or has at the wrong time. Gaps and Incomplete are never nil.
-type Coverage struct {
-	Gaps       []ledger.Range `json:"gaps"`       // pending, lost or expired: the traffic is not known, which is not zero
-	Incomplete []ledger.Range `json:"incomplete"` // there is data, but maybe not all
-	// BadClocks is the answer's services that have data in it which may be of a quite different time.
-	BadClocks []ledger.BadClock `json:"bad_clocks,omitempty"`
-}
-
 // scope is one region's part of a filter, in whole windows.
 type scope struct {
 	*ledger.Region
@@ -123,7 +146,7 @@ type snapshotKey struct{}
 // OneSnapshot returns a context whose queries share a moment of the ledger, no earlier than
 // the first of them. Making sure of one takes a round trip to the node's peers.
 func OneSnapshot(ctx context.Context) context.Context {
-	return context.WithValue(ctx, snapshotKey{}, new(atomic.Pointer[ledger.View]))
+	return context.WithValue(withEffort(ctx), snapshotKey{}, new(atomic.Pointer[ledger.View]))
 }
 
 func snapshot(ctx context.Context) *atomic.Pointer[ledger.View] {
@@ -170,28 +193,6 @@ func (e *Engine) selection(ctx context.Context, f Filter) (*selection, error) {
 
 func clamp(t time.Time) time.Time { return clock.Later(beginning, clock.Earlier(t, end)).UTC() }
 
-// coverage is for an answer from sums, or with models, from the models themselves.
-func (s *selection) coverage(models bool) Coverage {
-	c := Coverage{[]ledger.Range{}, []ledger.Range{}, s.badClocks(s.Service)}
-	for _, sc := range s.scopes {
-		to := sc.to
-		if s.To.IsZero() {
-			to = clock.Later(ledger.Ceil(s.engine.Now(), sc.Length), sc.Next)
-		}
-		c.Gaps = append(c.Gaps, sc.Gaps(sc.from, to, models)...)
-		c.Incomplete = append(c.Incomplete, sc.Incomplete(sc.from, to)...)
-	}
-	for _, name := range s.Regions {
-		if s.view.Region(name) == nil {
-			c.Gaps = append(c.Gaps, ledger.Range{
-				Region: name, Start: clamp(s.From), End: clamp(cmp.Or(s.To, s.engine.Now())),
-				State: ledger.Pending, Reason: mark.UnknownRegion.Reason(),
-			})
-		}
-	}
-	return c
-}
-
 // fileError is a failure to read one of a region's files.
 type fileError struct {
 	region, name string
@@ -204,7 +205,7 @@ func (e *fileError) Unwrap() error { return e.err }
 
 // read returns part of a region's file.
 func (e *Engine) read(ctx context.Context, region string, f ledger.File, offset, n int64) ([]byte, error) {
-	b, err := e.files.ReadAt(ctx, f.Name, offset, n)
+	b, err := e.ledger.ReadAt(ctx, f, offset, n)
 	if err == nil && int64(len(b)) != n {
 		err = fmt.Errorf("it ends before byte %d", offset+n)
 	}
@@ -219,7 +220,7 @@ const maxTries = 8
 
 // run calls fn on the latest selection, within the time limit.
 func run[T any](ctx context.Context, e *Engine, f Filter, fn func(context.Context, *selection) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, e.limits.Time,
+	ctx, cancel := context.WithTimeoutCause(withEffort(ctx), e.limits.Time,
 		fmt.Errorf("%w: it ran for over %s; ask for a shorter range, or one service or region", ErrLimit, e.limits.Time))
 	defer cancel()
 	for try := 1; ; try++ {

@@ -21,7 +21,7 @@ func (q *SumsQuery) needsJoins() bool {
 // withoutExactCounts returns a series that Lacks them for each region in which an earlier release summed some of the pieces' windows.
 func (a *adder) withoutExactCounts(ctx context.Context, pieces []heldBy) ([]*Series, error) {
 	steps := map[stepOf]bool{}
-	for i := 0; a.exact() && i < len(pieces); i++ {
+	for i := 0; (a.exact() || a.tellsRoots()) && i < len(pieces); i++ {
 		h := pieces[i]
 		x, err := a.engine.index(ctx, h.region, h.piece.Sums)
 		if err != nil {

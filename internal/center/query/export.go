@@ -25,13 +25,20 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 	if err != nil {
 		return err
 	}
-	coverage := s.treeCoverage()
+	coverage := s.marks(about{trees: true})
 	if len(q.Dimensions) > 0 { // the sums know beforehand which spans the filter cannot judge
 		judged, err := e.Sums(ctx, SumsQuery{Filter: q.Filter, By: ByRegion, CountsOnly: true})
 		if err != nil {
 			return err
 		}
-		coverage.Incomplete = slices.Concat(judged.Incomplete, s.misplaced())
+		for _, m := range judged.Incomplete {
+			if !slices.Contains(coverage.Incomplete, m) {
+				coverage.put(m)
+			}
+		}
+	}
+	if err := s.markCountedTrees(ctx, &coverage); err != nil {
+		return err
 	}
 	if q.selects() {
 		coverage.Gaps = append(coverage.Gaps, s.gapsAround()...)

@@ -224,7 +224,7 @@ func (a *adder) flagFolds(all []*Series) []*Series {
 			if s.Unjudged || !a.lacks(&s.Labels, a.short[at]) {
 				continue
 			}
-			if i, ok := slices.BinarySearchFunc(s.Points, a.timeOf(at.start), func(p Point, t time.Time) int { return p.Start.Compare(t) }); ok {
+			if i, ok := s.find(a.timeOf(at.start)); ok {
 				s.Points[i].MayBeLow = true
 			} else {
 				unseen[stepOf{at.region, "", at.start}] = true
@@ -246,15 +246,20 @@ func (a *adder) lacking(steps map[stepOf]bool, reason mark.Reason) (all []*Serie
 	return all
 }
 
+// pointEnd returns the end of the windows that count in a point. Where only a longer step is kept, the point has all of that.
+func pointEnd(r *ledger.Region, start time.Time, step time.Duration) time.Time {
+	return r.End(start.Add(step))
+}
+
 // runsOf returns the runs of windows of a series, as incomplete for a reason.
 func (s *selection) runsOf(found *Series, step time.Duration, reason mark.Reason) (runs []ledger.Range) {
 	r := s.view.Region(found.Region)
 	for _, p := range found.Points {
-		from, to := p.Start, p.Start.Add(max(step, r.Length))
+		from, to := p.Start, pointEnd(r, p.Start, step)
 		if step == 0 {
 			from, to = r.Align(clock.Later(clamp(s.From), r.First), clock.Earlier(clamp(cmp.Or(s.To, end)), r.Next))
 		}
-		if n := len(runs); n > 0 && runs[n-1].End.Equal(from) {
+		if n := len(runs); n > 0 && !runs[n-1].End.Before(from) {
 			runs[n-1].End = to
 		} else {
 			runs = append(runs, ledger.Range{Region: r.Name, Start: from, End: to, State: ledger.Applied, Reason: reason})

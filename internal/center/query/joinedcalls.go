@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 )
@@ -34,11 +35,8 @@ func (e *Engine) JoinedCalls(ctx context.Context, f Filter, match func(caller st
 	})
 }
 
-// joinsAlone returns the pieces that joins have added to the models' own.
+// joinsAlone returns the pieces that joins have added to the models' own, as far as the windows still have their records.
 func (sc scope) joinsAlone() []ledger.Piece {
-	own := map[string]bool{}
-	for _, p := range sc.Pieces(sc.from, sc.to, PerWindow) {
-		own[p.Sums.Name] = true
-	}
-	return slices.DeleteFunc(sc.JoinedPieces(sc.from, sc.to, PerWindow), func(p ledger.Piece) bool { return own[p.Sums.Name] })
+	pieces, _ := sc.RecordPieces(clock.Later(sc.from, sc.Horizon.Folded), sc.to)
+	return slices.DeleteFunc(pieces, func(p ledger.Piece) bool { return !p.OfJoins })
 }

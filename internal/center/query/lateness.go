@@ -37,32 +37,44 @@ type lateIn struct {
 
 // Lateness returns that of the spans of q. Unless q is ByService, all services are one, with no name.
 func (n *Snapshot) Lateness(r *ledger.Region, q SumsQuery) *Lateness {
-	q.Step, q.CountsOnly = PerWindow, true
+	q.Step, q.CountsOnly, q.Unshared, q.Unmarked = PerWindow, true, true, true
 	return &Lateness{n, r, q, map[time.Time][]lateIn{}}
 }
 
 // model reads that of the window that ends at a time.
-func (l *Lateness) model(ctx context.Context, end time.Time) ([]lateIn, error) {
+func (l *Lateness) model(ctx context.Context, end time.Time) (services []lateIn, err error) {
 	if known, ok := l.models[end]; ok {
 		return known, nil
 	}
 	q, start := l.q, end.Add(-l.r.Length)
 	q.From, q.To, q.ModelsFrom, q.ModelsTo = ledger.Floor(start.Add(-LateReach), l.r.Length), end, start, end
-	series, err := l.n.Sums(ctx, []*ledger.Region{l.r}, q)
-	if err != nil {
-		return nil, err
-	}
-	services := make([]lateIn, len(series))
-	for i, each := range series {
-		services[i] = lateIn{service: each.Service, late: start.Sub(lateWindow(each.Points, start))}
-		for _, p := range each.Points {
-			if services[i].spans += p.Count; p.Start.Before(start) {
-				services[i].lateSpans += p.Count
+	read := func() ([]lateIn, int64, error) {
+		const lateInBytes = 64
+		series, err := l.n.Sums(ctx, []*ledger.Region{l.r}, q)
+		services := make([]lateIn, len(series))
+		for i, each := range series {
+			services[i] = lateIn{service: each.Service, late: start.Sub(lateWindow(each.Points, start))}
+			for _, p := range each.Points {
+				if services[i].spans += p.Count; p.Start.Before(start) {
+					services[i].lateSpans += p.Count
+				}
 			}
 		}
+		return services, lateInBytes * int64(len(services)), err
 	}
-	l.models[end] = services
-	return services, nil
+	if question := q.question(); question == "" {
+		services, _, err = read()
+	} else {
+		if q.calls() {
+			l.n.s.engine.ledger.Learn(ctx, l.n.s.view)
+		}
+		key := answerKey("lateness "+start.String()+question+l.n.s.engine.shownAs(&q), l.r.Brought(start, end, clamp(q.From), end))
+		services, err = cached(ctx, l.n.s.engine.answers, key, read)
+	}
+	if err == nil {
+		l.models[end] = services
+	}
+	return services, err
 }
 
 // Longest returns the most that any service was usually late when the region had delivered up to next.
@@ -107,7 +119,8 @@ func (l *Lateness) measure(ctx context.Context, next time.Time) (usual map[strin
 		})
 		found := map[string]time.Duration{}
 		for _, each := range services {
-			if undecided(each.service) && (!outage || each.spans >= lateSpans) {
+			// Nearly all are on time. Without an outage, one that is left out here is as decided as one that is found so.
+			if (each.late > 0 || outage) && undecided(each.service) && (!outage || each.spans >= lateSpans) {
 				found[each.service] = each.late
 				evidence[each.service] += min(each.lateSpans, lateSpans)
 			}

@@ -35,14 +35,14 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 		all = append(all, sc)
 		unplaced := map[int64]int64{} // by step, the fragments that q's service may have called
 		note := func(p *ledger.Piece, service string, marks sums.Marks) func(*sums.Row) {
-			return func(row *sums.Row) {
+			lost := func(row *sums.Row, what string) {
 				if n, counts := row.UnplacedUnder(q.Service); counts {
 					if q.Table == sums.Calls && !row.Window.Before(sc.from) && row.Window.Before(sc.to) {
 						unplaced[a.startOf(row.Window)] += n
 					}
 					return
 				}
-				steps, callers, what := others, otherCallers, string(row.Name)
+				steps, callers := others, otherCallers
 				old := (row.Marks|marks)&sums.Unknown != 0 && (what == model.GaveUpShapes || what == model.GaveUpJoins)
 				if what == model.GaveUpCalleeKeys || what == model.GaveUpCallers {
 					callees = append(callees, outerWindows(r, p, row.Window, q.Step)...)
@@ -67,6 +67,11 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 				}
 				if what == model.GaveUpCallerKeys || old {
 					callers[row.Window] = true
+				}
+			}
+			return func(row *sums.Row) {
+				for _, what := range q.lostKeysOf(string(row.Name)) {
+					lost(row, what)
 				}
 			}
 		}
@@ -169,16 +174,16 @@ func countOf(byKind []*Series, kind span.Kind) (n uint64) {
 	return n
 }
 
-// outerWindows returns the window of a flag. A roll-up does not say which that was, so it returns those coarsened ones of its step that adjoin another.
+// outerWindows returns the window of a flag. A block does not say which that was, so it returns those coarsened ones of its step that adjoin another.
 func outerWindows(r *ledger.Region, p *ledger.Piece, window time.Time, step time.Duration) []time.Time {
-	if p.Record != nil || step == 0 {
+	if p.Record != nil || step <= PerWindow || p.ByStep && step%(10*time.Minute) != 0 {
 		return []time.Time{window}
 	}
 	first := ledger.Floor(window, step)
 	return slices.DeleteFunc([]time.Time{first, first.Add(step - r.Length)}, func(w time.Time) bool { return !r.IsCoarsened(w, w.Add(r.Length)) })
 }
 
-// markEarlierCallees is markCallees for the windows whose unjoined fragments no keeper counted. It looks only next
+// markEarlierCallees is markCallees for the windows whose unjoined fragments no owner counted. It looks only next
 // to the callers' windows, where most calls have their other end, and only in steps that have no mark yet.
 func (e *Engine) markEarlierCallees(ctx context.Context, a *adder, steps map[stepOf]bool, callers []time.Time, scopes []scope, u *usage) error {
 	slices.SortFunc(callers, time.Time.Compare)
@@ -188,6 +193,13 @@ func (e *Engine) markEarlierCallees(ctx context.Context, a *adder, steps map[ste
 	}
 	for i := 0; i < len(scopes) && len(callers) > 0; i++ {
 		r := scopes[i].Region
+		for _, caller := range callers { // a block does not say whether a window had such fragments
+			for _, w := range [...]time.Time{caller.Add(-r.Length), caller, caller.Add(r.Length)} {
+				if w.Before(r.Horizon.Folded) && !w.Before(scopes[i].from) && w.Before(scopes[i].to) {
+					steps[stepOf{r.Name, "", a.startOf(w)}] = true
+				}
+			}
+		}
 		for _, p := range r.Pieces(scopes[i].from, scopes[i].to, PerWindow) {
 			for _, w := range p.Windows() {
 				at, _ := slices.BinarySearchFunc(callers, w.Add(-r.Length), time.Time.Compare)

@@ -25,13 +25,6 @@ func misnested(scopes []scope, q SumsQuery) []*Series {
 	return append(a.lacking(steps, mark.NestingHidden.Reason()), a.lacking(unjoined, mark.NestingUnknown.Reason())...)
 }
 
-// treeCoverage is the coverage of an answer that shows which span is under which.
-func (s *selection) treeCoverage() Coverage {
-	c := s.coverage(true)
-	c.Incomplete = append(c.Incomplete, s.misplaced()...)
-	return c
-}
-
 // Misplaced returns the windows of a regenerated trace's spans in which a span may be under the wrong parent.
 func (e *Engine) Misplaced(t *regen.Trace) (runs []ledger.Range) {
 	for _, r := range e.ledger.Cached().Regions {
@@ -42,13 +35,6 @@ func (e *Engine) Misplaced(t *regen.Trace) (runs []ledger.Range) {
 				seen[window], runs = true, slices.Concat(runs, r.Misplaced(window, window.Add(r.Length)))
 			}
 		}
-	}
-	return runs
-}
-
-func (s *selection) misplaced() (runs []ledger.Range) {
-	for _, sc := range s.scopes {
-		runs = slices.Concat(runs, sc.Misplaced(sc.from, sc.to), s.view.Keyless(sc.Region, sc.from, sc.to))
 	}
 	return runs
 }

@@ -63,13 +63,11 @@ func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add
 	var coverage Coverage
 	state, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
 		state := begin()
-		folded, err := s.foldedAway(ctx, "")
-		if err != nil {
+		var err error
+		if coverage, err = s.marksByName(ctx, about{models: true}, ""); err != nil {
 			return state, err
 		}
 		all, _, err := s.sample(ctx, 0)
-		coverage = s.coverage(true)
-		coverage.Incomplete = append(coverage.Incomplete, folded...)
 		if err != nil {
 			return state, err
 		}
@@ -196,7 +194,7 @@ func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (m
 	if err := ctx.Err(); err != nil {
 		return nil, nil, err
 	}
-	file, dropped := rec.Model, e.dropped(region)
+	file, dropped := e.ledger.ModelFile(region, rec), e.dropped(region)
 	key := part{file: file.Name}
 	if len(dropped) > 0 {
 		key.file += fmt.Sprint(dropped)

@@ -23,10 +23,15 @@ func (f flagSet) add(a *adder, at stepOf) {
 
 // flagServed flags the requests served in those steps.
 func (f flagSet) flagServed(q SumsQuery, all []*Series) {
+	f.flag(all, func(s *Series) bool { return s.Kind.Serves() || q.By&(ByKind|ByServed) == 0 })
+}
+
+// flag flags the points in those steps, of the series that it takes.
+func (f flagSet) flag(all []*Series, takes func(*Series) bool) {
 	for i := 0; i < len(all) && len(f) > 0; i++ {
 		s := all[i]
 		for j := range s.Points {
-			if p := &s.Points[j]; f[stepOf{s.Region, s.Service, p.Start.Unix()}] && (s.Kind.Serves() || q.By&(ByKind|ByServed) == 0) {
+			if p := &s.Points[j]; f[stepOf{s.Region, s.Service, p.Start.Unix()}] && takes(s) {
 				p.Coarsened, p.Error = true, max(p.Error, model.MinError)
 			}
 		}

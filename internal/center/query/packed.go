@@ -14,6 +14,7 @@ type packedSeries struct {
 	points     []Point // without their histograms
 	histograms []byte
 	buckets    int
+	weighted   int // the buckets of the points' estimates, which are kept as they are
 }
 
 func pack(series []*Series) *packedSeries {
@@ -23,7 +24,9 @@ func pack(series []*Series) *packedSeries {
 		p.lengths = append(p.lengths, len(s.Points))
 		for _, point := range s.Points {
 			p.histograms, p.buckets = point.Durations.Append(p.histograms), p.buckets+len(point.Durations)
-			point.Durations = nil
+			if point.Durations, point.weighted = nil, cloneEstimate(point.weighted); point.weighted != nil {
+				p.weighted += len(point.weighted.Durations) + pointBytes/bucketBytes
+			}
 			p.points = append(p.points, point)
 		}
 	}
@@ -31,7 +34,7 @@ func pack(series []*Series) *packedSeries {
 }
 
 func (p *packedSeries) bytes() int64 {
-	return int64(len(p.labels)*seriesBytes + cap(p.points)*pointBytes + cap(p.histograms))
+	return int64(len(p.labels)*seriesBytes + cap(p.points)*pointBytes + cap(p.histograms) + p.weighted*bucketBytes)
 }
 
 // unpack returns series that share no memory which a caller could change.
@@ -39,6 +42,7 @@ func (p *packedSeries) unpack() []*Series {
 	points, room := slices.Clone(p.points), make(hist.Histogram, p.buckets)
 	in := codec.NewReader(p.histograms)
 	for i := range points {
+		points[i].weighted = cloneEstimate(points[i].weighted)
 		if n := len(hist.Read(in, room)); n > 0 {
 			points[i].Durations, room = room[:n:n], room[n:]
 		}

@@ -40,8 +40,10 @@ type Profile struct {
 	Versions map[string]uint64
 	// Operations is those that samples are labelled with, sorted, whichever the query selects.
 	Operations []string
-	// Caveats says in sentences what the profile of an operation lacks.
+	// Caveats says in sentences what the profile lacks.
 	Caveats []string
+	// Stackless is the part of the time whose stacks were given up whole, or 0 if that is next to none.
+	Stackless float64
 	Coverage
 }
 
@@ -59,13 +61,13 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 			return nil, err
 		}
 	}
+	s.alignToDetails()
 	totals, err := e.profileTotals(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	p := &Profile{Merger: stacks.NewMerger(), Type: cmp.Or(q.Type, stacks.CPU), Versions: map[string]uint64{}, Coverage: s.coverage(true)}
-	folded, err := s.foldedAway(ctx, "")
-	if p.Incomplete = append(p.Incomplete, folded...); err != nil {
+	p := &Profile{Merger: stacks.NewMerger(), Type: cmp.Or(q.Type, stacks.CPU), Versions: map[string]uint64{}}
+	if p.Coverage, err = s.marksByName(ctx, about{details: true}, ""); err != nil {
 		return nil, err
 	}
 	selected := func(t sums.Profile) bool { return q.Version == "" || t.Version == q.Version }
@@ -99,7 +101,12 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 	if p.Operations = slices.Compact(p.Operations); q.Operation != "" && len(totals) > 0 {
 		p.Caveats = operationCaveats(len(p.Operations) > 0, unattributed)
 	}
-	return p, nil
+	if q.Operation == "" {
+		if p.Stackless, err = s.stacklessShare(ctx, unattributed, nanos); p.Stackless > 0 {
+			p.Caveats = append(p.Caveats, StacklessCaveat(p.Stackless))
+		}
+	}
+	return p, err
 }
 
 func operationCaveats(anyLabelled bool, unattributed uint64) (caveats []string) {
@@ -116,7 +123,7 @@ func operationCaveats(anyLabelled bool, unattributed uint64) (caveats []string) 
 func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profile, error) {
 	pieces := make([][]ledger.Piece, len(s.scopes))
 	for i, sc := range s.scopes {
-		pieces[i] = sc.ProfilePieces(sc.from, sc.to)
+		pieces[i] = sc.DetailPieces(sc.from, sc.to, 0)
 	}
 	totals, err := cached(ctx, e.answers, answerKey("profile "+s.Service, slices.Concat(pieces...)), func() ([]sums.Profile, int64, error) {
 		if err := s.admit(ctx); err != nil {
@@ -157,12 +164,12 @@ func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profil
 }
 
 func (e *Engine) regionProfiles(ctx context.Context, s *selection, region string, pieces []ledger.Piece) (_ []sums.Profile, err error) {
-	sum, rollups := sums.ProfileSum{}, &scanner{Engine: e, region: region, table: sums.Profiles, service: s.Service}
+	sum, blocks := sums.ProfileSum{}, &scanner{Engine: e, region: region, table: sums.Profiles, service: s.Service}
 	var held int64
 	defer func() { _ = s.take(-held) }() // the caller counts the result
 	for _, p := range pieces {
 		if p.Record == nil {
-			err = rollups.blocks(ctx, &p, func(_ *sums.Index, service string, rows []byte) error {
+			err = blocks.blocks(ctx, &p, func(_ *sums.Index, service string, rows []byte) error {
 				return sum.AddRows(service, rows, e.dropped(region))
 			})
 		} else {

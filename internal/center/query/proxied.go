@@ -28,7 +28,7 @@ func (e *Engine) proxied(ctx context.Context, s *selection, q SumsQuery) ([]*Ser
 			joined = append(joined, sc)
 		}
 	}
-	base := SumsQuery{Filter: Filter{Service: q.Service}, CountsOnly: true, Peers: true, AsPeer: q.Peers || q.AsPeer,
+	base := SumsQuery{Filter: Filter{From: q.From, To: q.To, Service: q.Service}, CountsOnly: true, Peers: true, AsPeer: q.Peers || q.AsPeer,
 		ModelsFrom: q.ModelsFrom, ModelsTo: q.ModelsTo, Brought: q.Brought}
 	unseen := base
 	unseen.Table, unseen.Service, unseen.By = sums.Calls, sums.CallerNotSeen, ByName
@@ -79,10 +79,8 @@ func (e *Engine) behindProxies(ctx context.Context, q SumsQuery, scopes []scope,
 		}
 		return peer
 	}
-	q.Table, q.By = sums.Callers, ByService|ByName|ByKind|byOpen
-	q.MatchService, q.MatchKey = func(peer string) bool { return orphans[serviceAt(peer)] > 0 }, fmt.Sprintf("orphans %q", slices.Sorted(maps.Keys(orphans)))
-	q.MatchSpan = func(kind span.Kind, _ span.Status) bool { return kind == sums.ToService || kind == sums.ToHost }
-	edges, err := e.addUp(ctx, q, scopes, u)
+	edges, err := e.edgesTo(ctx, q, scopes, u)
+	edges = slices.DeleteFunc(edges, func(calls *Series) bool { return calls.Unjudged || orphans[serviceAt(calls.Service)] == 0 })
 	direct, others := map[ServiceCall]uint64{}, maps.Clone(orphans) // those that no open call explains, as from browsers
 	for _, calls := range edges {
 		if calls.Kind == sums.ToService {
@@ -105,4 +103,23 @@ func (e *Engine) behindProxies(ctx context.Context, q SumsQuery, scopes []scope,
 		}
 	}
 	return callees, worst, err
+}
+
+// edgesTo returns the answered and the open calls to q's service, or to every service and host, by callee and caller.
+func (e *Engine) edgesTo(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
+	toHosts := q.AsPeer
+	q.Table, q.By, q.MatchKey = sums.Callers, ByService|ByName|ByKind|byOpen, fmt.Sprint("edges to ", toHosts)
+	q.MatchSpan = func(kind span.Kind, _ span.Status) bool {
+		return kind == sums.ToService || kind == sums.ToHost && toHosts
+	}
+	if q.Service != "" {
+		return e.addUp(ctx, q, scopes, u)
+	}
+	q.Table = sums.Calls // which has the same rows, and a small copy
+	edges, err := e.addUp(ctx, q, scopes, u)
+	for _, calls := range edges {
+		calls.Service, calls.Name = calls.Name, calls.Service
+	}
+	slices.SortStableFunc(edges, func(a, b *Series) int { return a.compare(&b.Labels) })
+	return edges, err
 }

@@ -24,29 +24,59 @@ type receiverIn struct {
 	sums.Receiver
 }
 
-// window is a row's. That of a roll-up is longer than the region's.
+// window is a row's. That of a block may be longer than the region's.
 type window struct {
-	start  int64 // in Unix nanoseconds
-	rolled bool
+	start int64 // in Unix nanoseconds
+	extra time.Duration
+}
+
+func (b *block) windowOf(r *sums.Row) window {
+	w, p := window{start: r.Window.UnixNano()}, b.piece()
+	if p.Record == nil {
+		w.extra = p.Step
+		if !p.ByStep {
+			w.extra = p.To.Sub(r.Window)
+		}
+	}
+	return w
 }
 
 func (a *adder) addReceives(of receiverIn, w window, n int64) {
-	if a.receives[of] == nil {
-		a.receives[of], a.grown = map[window]int64{}, a.grown+seriesBytes
-	}
-	if _, ok := a.receives[of][w]; !ok {
-		a.grown += pointBytes
-	}
-	a.receives[of][w] += n
+	a.grown += a.receives.add(of, w, n)
 }
 
-// receivers returns the series that Lack unconfirmed. A point is Coarsened if it is a roll-up's.
-func (a *adder) receivers() (all []*Series) {
-	for of, windows := range a.receives {
+// add returns by how many bytes all grew.
+func (all receiveSpans) add(of receiverIn, w window, n int64) (grown int64) {
+	if all[of] == nil {
+		all[of], grown = map[window]int64{}, seriesBytes
+	}
+	windows := all[of]
+	before := len(windows)
+	if windows[w] += n; windows[w] == 0 {
+		delete(windows, w)
+	}
+	if len(windows) == 0 {
+		delete(all, of)
+		grown -= seriesBytes
+	}
+	return grown + pointBytes*int64(len(windows)-before)
+}
+
+// receivers returns the series that Lack unconfirmed. A point's Count is its window's extra.
+func (t *total) receivers() (all []*Series) {
+	spans := receiveSpans{}
+	for _, a := range t.adders {
+		for of, windows := range a.receives {
+			for w, n := range windows {
+				spans.add(of, w, n)
+			}
+		}
+	}
+	for of, windows := range spans {
 		s := &Series{Labels: Labels{Region: of.region, Service: of.Service, Name: of.Topic, Dimensions: of.Dimensions, Unjudged: true, Lacks: unconfirmed.Reason()}}
 		for w, n := range windows {
 			if n > 0 {
-				s.Points = append(s.Points, Point{time.Unix(0, w.start), sums.Value{Coarsened: w.rolled}})
+				s.Points = append(s.Points, Point{Start: time.Unix(0, w.start), Value: sums.Value{Count: uint64(w.extra)}})
 			}
 		}
 		if slices.SortFunc(s.Points, func(a, b Point) int { return a.Start.Compare(b.Start) }); len(s.Points) > 0 {
@@ -84,10 +114,7 @@ func (e *Engine) confirmReceives(ctx context.Context, v *ledger.View, q SumsQuer
 			default:
 			}
 			for _, p := range s.Points {
-				until := p.Start.Add(reach + r.Length)
-				if p.Coarsened {
-					until = until.Add(time.Hour)
-				}
+				until := p.Start.Add(reach + r.Length + time.Duration(p.Count))
 				next, _ := slices.BinarySearchFunc(times, p.Start, time.Time.Compare)
 				if follows := next < len(times) && times[next].Before(until); follows != (of.Receipt() == sums.LeftOut) {
 					steps[stepOf{region, "", a.startOf(p.Start)}] = true
@@ -102,11 +129,13 @@ func (e *Engine) confirmReceives(ctx context.Context, v *ledger.View, q SumsQuer
 func (e *Engine) consumersAfter(ctx context.Context, r *ledger.Region, series []*Series, reach time.Duration) (map[sums.Receiver][]time.Time, error) {
 	services, from, to := map[string]bool{}, series[0].Points[0].Start, time.Time{}
 	for _, s := range series {
-		services[s.Service], from, to = true, clock.Earlier(from, s.Points[0].Start), clock.Later(to, s.Points[len(s.Points)-1].Start)
+		last := s.Points[len(s.Points)-1]
+		services[s.Service], from, to = true, clock.Earlier(from, s.Points[0].Start), clock.Later(to, last.Start.Add(time.Duration(last.Count)))
 	}
+	from, to = r.Align(ledger.Floor(from, time.Hour), ledger.Ceil(to.Add(reach+time.Hour), time.Hour))
 	followed := map[sums.Receiver][]time.Time{}
-	s := &scanner{Engine: e, region: r.Name, table: sums.Deployments, match: func(service string) bool { return services[service] }}
-	for _, p := range r.Pieces(ledger.Floor(from, time.Hour), ledger.Ceil(to.Add(reach+time.Hour), time.Hour), 0) {
+	s := &scanner{Engine: e, region: r.Name, table: sums.Deployments, countsOnly: true, match: func(service string) bool { return services[service] }}
+	for _, p := range r.Pieces(from, to, 0) {
 		err := s.blocks(ctx, &p, func(x *sums.Index, service string, rows []byte) error {
 			return x.Scan(rows, &s.row, func(time.Time) bool { return true }, func(row *sums.Row) {
 				if of, at, ok := row.Follows(service); ok {

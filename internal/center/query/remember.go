@@ -11,10 +11,10 @@ import (
 	"tracefold/internal/center/ledger"
 )
 
-// Remember keeps what a caller makes of the engine's answers in the engine's own cache, until the dropped keys change.
+// Remember keeps what a caller makes of the engine's answers until the dropped keys change, in a part of the engine's cache that large answers cannot empty.
 // The key names the question, and the data by its Version, WindowVersions or ModelsVersion. The value is shared, so do not change it.
 func Remember[T any](ctx context.Context, e *Engine, key string, load func() (value T, bytes int64, err error)) (T, error) {
-	return cached(ctx, e.answers, answerKey("remembered "+key, nil), load)
+	return cached(ctx, e.remembered, answerKey(key, nil), load)
 }
 
 // Version is equal for two filters only while they select the same data, with the same gaps and the same Lateness.
@@ -27,7 +27,7 @@ func (e *Engine) Version(ctx context.Context, f Filter) (string, error) {
 			key = fmt.Appendln(key, sc.Name, sc.Epoch, sc.Length, sc.from, clock.Earlier(sc.to, sc.Next), clock.Earlier(sc.Next, sc.to.Add(LateReach)),
 				clock.Later(sc.Horizon.Models, sc.from), sc.Horizon.Repairs)
 		}
-		c := s.coverage(false)
+		c := s.marks(about{})
 		for _, g := range append(c.Gaps, c.Incomplete...) {
 			if g.State != ledger.Pending {
 				key = fmt.Appendln(key, g)
@@ -38,11 +38,19 @@ func (e *Engine) Version(ctx context.Context, f Filter) (string, error) {
 }
 
 // WindowVersions names the files that each window of one region's range is read from, by the window's start.
+// A block counts only for the windows whose records are gone, so that compaction does not change the others.
 func (e *Engine) WindowVersions(ctx context.Context, f Filter) (func(start time.Time) uint64, error) {
 	return run(ctx, e, f, func(_ context.Context, s *selection) (func(time.Time) uint64, error) {
 		dropped, versions := xxh3.HashString(e.droppedVersion()), map[int64]uint64{}
+		var blocks []ledger.Piece
 		for _, sc := range s.scopes {
-			for _, p := range sc.JoinedPieces(sc.from, sc.to, PerWindow) {
+			folded := clock.Later(sc.from, clock.Earlier(sc.Horizon.Folded, sc.to))
+			recent, _ := sc.RecordPieces(folded, sc.to)
+			for _, p := range append(recent, sc.JoinedPieces(sc.from, folded, PerWindow)...) {
+				if p.Record == nil {
+					blocks = append(blocks, p)
+					continue
+				}
 				files := xxh3.HashString(p.Sums.Name + " " + p.Record.Model.Name)
 				for _, w := range p.Windows() {
 					// An older window of another length counts for all that overlap it.
@@ -53,6 +61,14 @@ func (e *Engine) WindowVersions(ctx context.Context, f Filter) (func(start time.
 				}
 			}
 		}
-		return func(start time.Time) uint64 { return dropped + versions[start.UnixNano()] }, nil
+		return func(start time.Time) uint64 {
+			version := dropped + versions[start.UnixNano()]
+			for i := range blocks {
+				if p := &blocks[i]; !start.Before(p.From) && start.Before(p.To) {
+					version += xxh3.HashString(p.Sums.Name)
+				}
+			}
+			return version
+		}, nil
 	})
 }

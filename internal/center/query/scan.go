@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"tracefold/internal/center/ledger"
@@ -25,7 +26,13 @@ type scanner struct {
 	match   func(service string) bool
 	stored  string // see Model.stored
 
-	row sums.Row
+	names             *sums.Names // for calls. If it is nil, the scanner takes the present ones
+	countsOnly        bool        // rows may then lack their histograms
+	withoutDimensions bool        // and then, if they are of calls, their dimensions too
+	onlyAnswered      bool        // its reader takes no open calls, so their peers need no names
+
+	grain sums.Grain // of the piece at hand
+	row   sums.Row
 }
 
 // scan calls open for each chosen service of a piece, and then what open
@@ -45,20 +52,25 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 	if err != nil {
 		return err
 	}
-	chosen, dropped := s.choose(x), s.drops(s.region)
-	mayShowDropped, rowsOf := x.MayShow(s.table, dropped), s.oneByOne
-	if len(chosen) > fewServices {
-		if rowsOf, err = s.together(ctx, p.Sums, x); err != nil {
-			return err
-		}
+	s.grain = grainOf(p, s.countsOnly)
+	chosen, rowsOf := s.choose(x), s.oneByOne
+	if len(chosen) == 0 {
+		return nil
+	} else if len(chosen) > fewServices {
+		rowsOf = s.together()
+	}
+	view := s.viewOf(x)
+	var namer *sums.Namer
+	if s.calls() {
+		namer = s.names.Namer()
 	}
 	for _, i := range chosen {
-		parts, err := rowsOf(ctx, p.Sums, x, x.Offset(s.source(), i), x.Offset(s.source(), i+1))
+		parts, err := rowsOf(ctx, p.Sums, x, x.Offset(s.source(x), i), x.Offset(s.source(x), i+1))
 		if err != nil {
 			return err
 		}
 		err = parts(func(rows []byte) error {
-			shown, err := s.show(x, sums.Block{Service: x.Service(i), Rows: rows}, dropped, mayShowDropped)
+			shown, err := view.show(x, namer, sums.Block{Service: x.Service(i), Rows: rows})
 			err = cmp.Or(err, ctx.Err())
 			for j := 0; j < len(shown) && err == nil; j++ {
 				err = fn(x, shown[j].Service, shown[j].Rows)
@@ -72,8 +84,24 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 	return nil
 }
 
-// show returns a block's rows as a query sees them: with its callees' present names, without credentials, and if hide is set, without some dropped keys.
-func (s *scanner) show(x *sums.Index, b sums.Block, dropped sums.Drops, hide bool) (shown []sums.Block, err error) {
+func grainOf(p *ledger.Piece, countsOnly bool) sums.Grain {
+	return sums.Grain{ByStep: p.ByStep, CountsOnly: countsOnly && p.Record == nil}
+}
+
+// view is how a scanner shows the blocks of one file. It is safe for concurrent use.
+type view struct {
+	*scanner
+	dropped sums.Drops
+	hides   bool // the file may show dropped keys
+}
+
+func (s *scanner) viewOf(x *sums.Index) *view {
+	dropped := s.drops(s.region)
+	return &view{s, dropped, x.MayShow(s.table, dropped)}
+}
+
+// show returns a block's rows as a query sees them: with its callees' present names, without credentials, and without dropped keys.
+func (v *view) show(x *sums.Index, namer *sums.Namer, b sums.Block) (shown []sums.Block, err error) {
 	shown = []sums.Block{b}
 	each := func(change func(sums.Block) ([]sums.Block, error)) {
 		before := shown
@@ -84,17 +112,27 @@ func (s *scanner) show(x *sums.Index, b sums.Block, dropped sums.Drops, hide boo
 			shown = append(shown, changed...)
 		}
 	}
-	if known := s.ledger.Known(); s.calls() {
-		each(func(b sums.Block) ([]sums.Block, error) { return known.Named(x, s.table, b) })
-		each(func(b sums.Block) ([]sums.Block, error) { return known.Apart(x, s.table, b) })
+	if v.calls() && !v.onlyAnswered {
+		each(func(b sums.Block) ([]sums.Block, error) { return namer.Named(x, v.table, b) })
 	}
-	if hide {
-		each(func(b sums.Block) ([]sums.Block, error) { return x.Without(s.table, b, dropped) })
+	if v.calls() {
+		each(func(b sums.Block) ([]sums.Block, error) { return namer.Apart(x, v.table, b) })
+	}
+	if v.hides {
+		each(func(b sums.Block) ([]sums.Block, error) { return x.Without(v.table, b, v.dropped) })
 	}
 	for i := 0; x.Renames() && i < len(shown) && err == nil; i++ {
-		shown[i], err = x.Renamed(s.table, shown[i])
+		shown[i], err = x.Renamed(v.table, shown[i])
 	}
-	return slices.DeleteFunc(shown, func(b sums.Block) bool { return b.Rows == nil || !s.takes(b.Service) }), err
+	return slices.DeleteFunc(shown, func(b sums.Block) bool { return b.Rows == nil || !v.takes(b.Service) }), err
+}
+
+// shownAs changes whenever show may return something else for q.
+func (e *Engine) shownAs(q *SumsQuery) string {
+	if !q.calls() {
+		return e.droppedVersion()
+	}
+	return fmt.Sprint(e.droppedVersion(), " ", e.ledger.Known().Names().Version())
 }
 
 func (e *Engine) index(ctx context.Context, region string, f ledger.File) (*sums.Index, error) {
@@ -113,7 +151,13 @@ func (e *Engine) index(ctx context.Context, region string, f ledger.File) (*sums
 
 // choose returns the numbers of the services to read that have rows.
 func (s *scanner) choose(x *sums.Index) (chosen []int) {
+	if s.calls() && s.names == nil {
+		s.names = s.ledger.Known().Names()
+	}
 	lo, hi := 0, x.Len()
+	if x.Offset(s.source(x), lo) == x.Offset(s.source(x), hi) {
+		return nil
+	}
 	if s.service != "" && (!x.Renames() || !redact.HasBlank(s.service)) {
 		lo, _ = x.Find(s.service)
 		if hi = min(lo+1, hi); s.table == sums.Callers {
@@ -125,27 +169,30 @@ func (s *scanner) choose(x *sums.Index) (chosen []int) {
 		if s.stored != "" && s.stored != x.Service(i) {
 			continue
 		}
-		if x.Offset(s.source(), i) < x.Offset(s.source(), i+1) && (s.takes(x.Shown(i)) || s.takesOtherName(x.Service(i))) {
+		if x.Offset(s.source(x), i) < x.Offset(s.source(x), i+1) && (s.takes(x.Shown(i)) || s.takesOtherName(x.Service(i))) {
 			chosen = append(chosen, i)
 		}
 	}
 	return chosen
 }
 
-// source returns the table that has the blocks.
-func (s *scanner) source() sums.Table {
+// source returns the table of a file that has the blocks.
+func (s *scanner) source(x *sums.Index) sums.Table {
+	table := s.table
 	if s.exact {
-		return s.table.Exact()
+		table = table.Exact()
 	}
-	return s.table
+	if s.countsOnly && s.withoutDimensions {
+		return x.Counts(table)
+	}
+	return table
 }
 
 func (s *scanner) calls() bool { return s.table == sums.Calls || s.table == sums.Callers }
 
 // takesOtherName reports whether show may move some of a block's calls to a name that is chosen.
 func (s *scanner) takesOtherName(stored string) bool {
-	known := s.ledger.Known()
-	return s.table == sums.Callers && s.takes(known.ServiceAt(stored)) || s.calls() && known.MayShowAs(stored, s.takes)
+	return s.table == sums.Callers && s.takes(s.names.ServiceAt(stored)) || s.calls() && s.names.MayShowAs(stored, s.takes)
 }
 
 func (s *scanner) takes(service string) bool {
@@ -155,26 +202,51 @@ func (s *scanner) takes(service string) bool {
 // rowsFunc returns the rows of the block at [from, to) of a file.
 type rowsFunc = func(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) (sums.Parts, error)
 
+// largeBlock is the size from which unpacking takes a millisecond, and so waits its turn. A busy service's year is hundreds of those.
+const largeBlock = 16 << 10
+
 func (s *scanner) oneByOne(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) (sums.Parts, error) {
-	return cached(ctx, s.sums, part{f.Name, from, to - from}, func() (sums.Parts, int64, error) {
+	return cached(ctx, s.sums, part{f.Name, from, to - from, s.grain}, func() (sums.Parts, int64, error) {
 		block, err := s.read(ctx, s.region, f, from, to-from)
 		if err != nil {
 			return nil, 0, err
 		}
 		if block = slices.Clone(block); sums.HasParts(s.table, block) { // the store's buffer may be far larger
-			return x.Parts(s.table, block), int64(cap(block) + x.Bytes()), nil
+			return x.PartsAs(s.table, block, s.grain), int64(cap(block) + x.Bytes()), nil
 		}
-		rows, err := x.Unpack(s.table, block)
-		return func(fn func([]byte) error) error { return fn(rows) }, int64(cap(rows)), err
+		var rows []byte
+		unpack := func() (err error) {
+			rows, err = x.UnpackAs(s.table, block, s.grain)
+			return err
+		}
+		if len(block) < largeBlock {
+			err = unpack()
+		} else {
+			err = s.Work(ctx, unpack)
+		}
+		return partsOf(rows), int64(cap(rows)), err
 	})
 }
 
-// together reads the whole table. It is not cached, or one query over all
+func partsOf(rows []byte) sums.Parts {
+	return func(fn func([]byte) error) error { return fn(rows) }
+}
+
+// readAhead is how much of a table is read at once. A month's can take a gigabyte.
+const readAhead = 16 << 20
+
+// together reads the table from start to end. It is not cached, or one query over all
 // services would push out what every other query needs.
-func (s *scanner) together(ctx context.Context, f ledger.File, x *sums.Index) (rowsFunc, error) {
-	start := x.Offset(s.source(), 0)
-	table, err := s.read(ctx, s.region, f, start, x.Offset(s.source(), x.Len())-start)
-	return func(_ context.Context, _ ledger.File, _ *sums.Index, from, to int64) (sums.Parts, error) {
-		return x.Parts(s.table, table[from-start:to-start]), nil
-	}, err
+func (s *scanner) together() rowsFunc {
+	var start int64
+	var loaded []byte
+	return func(ctx context.Context, f ledger.File, x *sums.Index, from, to int64) (_ sums.Parts, err error) {
+		if to > start+int64(len(loaded)) {
+			start = from
+			if loaded, err = s.read(ctx, s.region, f, from, min(max(to-from, readAhead), x.Offset(s.source(x), x.Len())-from)); err != nil {
+				return nil, err
+			}
+		}
+		return x.PartsAs(s.table, loaded[from-start:to-start], s.grain), nil
+	}
 }

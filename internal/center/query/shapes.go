@@ -96,7 +96,10 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 		if err != nil {
 			return nil, err
 		}
-		result := &Shapes{Read: len(read), Models: models, Sampled: c.weighted > float64(c.trees), Trees: c.trees, Coverage: s.treeCoverage()}
+		result := &Shapes{Read: len(read), Models: models, Sampled: c.weighted > float64(c.trees), Trees: c.trees, Coverage: s.marks(about{trees: true})}
+		if err := s.markCountedTrees(ctx, &result.Coverage); err != nil {
+			return nil, err
+		}
 		for s := range maps.Values(c.shapes) {
 			if s.trees > 0 {
 				result.Shapes = append(result.Shapes, Counted{Shape: s, Trees: s.trees, Share: s.weighted / c.weighted})

@@ -25,14 +25,14 @@ func Read[T any](ctx context.Context, e *Engine, fn func(context.Context, *Snaps
 
 // Sums is Engine.Sums for some regions, over exactly the windows in q's range.
 func (n *Snapshot) Sums(ctx context.Context, regions []*ledger.Region, q SumsQuery) ([]*Series, error) {
-	s := n.selection(regions, q.Filter)
+	s := n.selection(regions, q.Filter).shifted(q.Shifts)
 	defer s.release()
 	return s.engine.series(ctx, s, q)
 }
 
 // BadClocks returns those that Engine.Sums would name beside the answer of Sums.
 func (n *Snapshot) BadClocks(ctx context.Context, regions []*ledger.Region, q SumsQuery) ([]ledger.BadClock, error) {
-	s := n.selection(regions, q.Filter)
+	s := n.selection(regions, q.Filter).shifted(q.Shifts)
 	defer s.release()
 	return s.badClocksIn(ctx, q)
 }
@@ -41,6 +41,13 @@ func (n *Snapshot) selection(regions []*ledger.Region, f Filter) *selection {
 	s := &selection{Filter: f, view: n.s.view, usage: usage{engine: n.s.engine}}
 	for _, r := range regions {
 		s.scopes = append(s.scopes, f.scope(r, clamp(f.From), clamp(f.To)))
+	}
+	return s
+}
+
+func (s *selection) shifted(by map[string]time.Duration) *selection {
+	for i, sc := range s.scopes {
+		s.scopes[i].from, s.scopes[i].to = clamp(sc.from.Add(by[sc.Name])), clamp(sc.to.Add(by[sc.Name]))
 	}
 	return s
 }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/base/background"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/mark"
 	"tracefold/internal/center/sums"
@@ -29,7 +28,8 @@ const (
 	ByServed // the Kind is that of sums.Key.Brief
 	ByNested
 	ByRefused
-	ByWeight  // see Engine.Estimates
+	ByRoot
+	ByWeight  // for a caller that weights sampled spans itself
 	ByVersion // in Dimensions, as far as the table that the rest calls for has it: sums.Brief and sums.Rows do
 	byOpen    // with ByKind: open calls to a service have the Kind sums.ToHost
 )
@@ -39,13 +39,13 @@ const PerWindow time.Duration = 1
 
 // Labels name a series. Those not in the query's By are zero.
 type Labels struct {
-	Region, Service string
-	Name            string // the operation, or for edges the other service
-	Kind            span.Kind
-	Status          span.Status
-	Dimensions      sums.Dimensions // those of ByDimensions
-	Nested, Refused bool            // see sums.Marks
-	Weight          float64         // how many spans each stands for
+	Region, Service       string
+	Name                  string // the operation, or for edges the other service
+	Kind                  span.Kind
+	Status                span.Status
+	Dimensions            sums.Dimensions // those of ByDimensions
+	Nested, Refused, Root bool            // see sums.Marks
+	Weight                float64         // how many spans each stands for
 	// Unknown means that the rows are old or folded, or were not split by a key, so that a dimension which is not listed may have had any value.
 	Unknown bool
 	// Unjudged is such rows, which a filter can neither take nor refuse. It has no other label but the Region. Engine.Sums reports it as Incomplete.
@@ -67,7 +67,8 @@ type SumsQuery struct {
 	ByDimensions []string
 	// Step is the length of a point, counted from the Unix epoch. The range is
 	// widened to whole steps. Zero gives one point for the range. Multiples of
-	// 10 minutes are much the cheapest over long ranges.
+	// 10 minutes are much the cheapest over long ranges. Where only longer steps are kept,
+	// each of those counts at its start, and the answer has a note.
 	Step time.Duration
 
 	// These filter further, if set. They are called from several goroutines.
@@ -76,6 +77,7 @@ type SumsQuery struct {
 	MatchName       func(name string) bool
 	MatchSpan       func(span.Kind, span.Status) bool
 	MatchNested     func(nested bool) bool
+	MatchRoot       func(root bool) bool // where an earlier release summed the spans, the answer LacksExactCounts
 	MatchDimensions map[string]func(value string) bool
 	// MatchKey, if set, is equal only for queries whose functions are. Those share their work.
 	MatchKey string
@@ -96,21 +98,37 @@ type SumsQuery struct {
 	ModelsFrom, ModelsTo time.Time
 	// Brought, if set, says what that is, in place of ledger.Region.Brought.
 	Brought Brought
+	// Shifts moves those times and the range for some regions, by name. It is only for a Snapshot's totals of spans, with no Step.
+	Shifts map[string]time.Duration
 
 	// CountsOnly leaves the histograms out, which is quicker and smaller.
 	CountsOnly bool
+	// Quantiles, if set, thins each histogram to what gives these, which is far smaller. They must rise.
+	Quantiles []float64
+	// Estimated has Point.Estimate weight sampled spans.
+	Estimated bool
+	// Unmarked leaves out the marks that take reads of their own. It is for a caller that gets those with another answer.
+	Unmarked bool
 	// Unshared keeps the answer out of the cache, for a caller that has its own.
 	Unshared bool
+	// ReadsLeft, if set, is how many queries of about this size its request has yet to make, with this one. A query of all services is then refused
+	// as soon as it is plain that those cannot end in time. Its work is lost, so this is not for a view that is asked again until its running sums are made.
+	ReadsLeft int
 
 	callerRegions []string
 	name          string // see Named
-	withReceivers bool   // see adder.receivers
+	withReceivers bool   // see total.receivers
+	onlyEstimates bool   // a point that has an estimate then has no durations of its own
+	forOutlines   bool   // the rows are only gathered; see Outlines
+	forEvidence   bool   // the rows go into the evidence of their edges, and into no series
 }
 
 // Brought has the form of ledger.Region.Brought.
 type Brought func(r *ledger.Region, first, end, from, to time.Time) []ledger.Piece
 
 func (q *SumsQuery) calls() bool { return q.Table == sums.Calls || q.Table == sums.Callers }
+
+func (q *SumsQuery) tellsRoots() bool { return !q.calls() && (q.MatchRoot != nil || q.By&ByRoot != 0) }
 
 func (q *SumsQuery) takesService(name string) bool {
 	return (q.Service == "" || name == q.Service) && (q.MatchService == nil || q.MatchService(name))
@@ -122,6 +140,8 @@ func (q *SumsQuery) takesName(name string) bool { return q.MatchName == nil || q
 type Point struct {
 	Start time.Time // zero if the query has no Step
 	sums.Value
+
+	weighted *sums.Estimate // see Estimate
 }
 
 // Series has a point for each step with spans, in order. A step without one had
@@ -152,16 +172,8 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 		if err := s.checkDimensions(ctx, &q); err != nil {
 			return nil, err
 		}
-		q, answer := q, &Sums{Coverage: s.coverage(false)}
 		ofCallers := q.Table == sums.Calls && q.Service != "" && len(q.Regions) > 0
-		for _, sc := range s.scopes {
-			if q.calls() {
-				answer.Incomplete = append(answer.Incomplete, s.view.Unjoined(sc.Region, sc.from, sc.to)...)
-			}
-			if ofCallers {
-				answer.Incomplete = append(answer.Incomplete, s.view.Elsewhere(sc.Region, sc.from, sc.to)...)
-			}
-		}
+		q, answer := q, &Sums{Coverage: s.marks(about{calls: q.calls(), outgoing: ofCallers, step: q.Step})}
 		if ofCallers {
 			s.widenToCallees(&q)
 		}
@@ -197,7 +209,7 @@ func (s *selection) widenToCallees(q *SumsQuery) {
 // table returns the smallest table that tells apart all that q does.
 func (q *SumsQuery) table() sums.Table {
 	names := q.By&ByName != 0 || q.MatchName != nil
-	kinds := q.By&(ByKind|ByStatus|ByNested) != 0 || q.MatchSpan != nil || q.MatchNested != nil || q.Kind != "" && q.Kind != Served
+	kinds := q.By&(ByKind|ByStatus|ByNested) != 0 || q.MatchSpan != nil || q.MatchNested != nil || q.tellsRoots() || q.Kind != "" && q.Kind != Served
 	switch {
 	case q.Table != sums.Totals:
 		return q.Table
@@ -213,11 +225,6 @@ func (q *SumsQuery) table() sums.Table {
 
 func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Series, error) {
 	q.Table = q.table()
-	if q.Service == "" {
-		if err := s.admit(ctx); err != nil {
-			return nil, err
-		}
-	}
 	if q.calls() {
 		e.ledger.Learn(ctx, s.view)
 	}
@@ -231,70 +238,104 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	for i, scopes := range groups {
 		g.Go(func() (err error) {
 			own := q
-			own.withReceivers = q.calls() && !q.Withdrawals && !q.exact()
+			own.withReceivers = q.calls() && !q.Withdrawals && !q.exact() && !q.Unmarked
 			found[i], err = e.addUp(adding, own, scopes, &s.usage)
 			return err
 		})
 	}
-	var lost, proxied []*Series
-	if q.calls() && q.needsJoins() {
+	var lost, proxied, counted []*Series
+	if q.needsTraces() && !q.Unmarked {
+		g.Go(func() (err error) { counted, err = s.lackingTraces(adding, s.scopes, q.Service, q.Step); return err })
+	}
+	if q.calls() && q.needsJoins() && !q.Unmarked {
 		g.Go(func() (err error) { lost, err = e.lostKeys(adding, s, q); return err })
 		g.Go(func() (err error) { proxied, err = e.proxied(adding, s, q); return err })
 	}
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
+	if q.needsTraces() && len(lost) > 0 { // then some calls lack an end
+		elsewhere, err := s.lackingOtherEnds(ctx, q.Service, q.Step)
+		if counted = append(counted, elsewhere...); err != nil {
+			return nil, err
+		}
+	}
 	all := slices.Concat(found...)
+	if q.Unmarked {
+		return all, nil
+	}
 	if q.calls() {
 		all, err := e.confirmReceives(ctx, s.view, q, all)
 		if err != nil {
 			return nil, err
 		}
-		return slices.Concat(all, lost, proxied), e.flagEarlierCalls(ctx, s.scopes, q, all)
+		return slices.Concat(all, counted, lost, proxied), cmp.Or(e.flagEarlierCalls(ctx, s.scopes, q, all), s.flagLoose(ctx, q, all))
 	}
 	if q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
 		return all, nil
 	}
-	return append(all, misnested(s.scopes, q)...), e.flagNesting(ctx, s.scopes, q, all)
+	return append(all, misnested(s.scopes, q)...), cmp.Or(e.flagNesting(ctx, s.scopes, q, all), s.flagLoose(ctx, q, all))
+}
+
+// question is equal for queries that differ only in their ranges and regions. It is empty if nothing tells whether they do.
+func (q *SumsQuery) question() (question string) {
+	key, matches := "", q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil || q.MatchNested != nil || q.MatchRoot != nil || len(q.MatchDimensions) > 0
+	if matches {
+		key = q.MatchKey
+	}
+	if key != "" || !matches {
+		question = fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, key, []any{
+			q.Table, q.By, q.Step, q.CountsOnly, q.Quantiles, q.Estimated, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Exact, q.Withdrawals, q.withReceivers, q.forEvidence, q.onlyEstimates,
+		})
+	}
+	return question
+}
+
+// pieces returns those that have q's rows in some scopes.
+func (q *SumsQuery) pieces(scopes []scope) (all []heldBy) {
+	brought := q.Brought
+	if brought == nil {
+		brought = (*ledger.Region).Brought
+	}
+	for _, sc := range scopes {
+		if shift := q.Shifts[sc.Name]; q.ModelsTo.IsZero() {
+			all = appendHeld(all, sc.Name, sc.JoinedPieces(sc.from, sc.to, q.Step))
+		} else {
+			all = appendHeld(all, sc.Name, brought(sc.Region, q.ModelsFrom.Add(shift), q.ModelsTo.Add(shift), sc.from, sc.to))
+		}
+	}
+	return all
 }
 
 // addUp answers q for some regions together. During an incident many operators
 // ask the same, so it shares the work: the answer depends only on q and on
 // which windows of which immutable files it reads.
 func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
-	if q.Brought == nil {
-		q.Brought = (*ledger.Region).Brought
+	pieces := q.pieces(scopes)
+	if len(pieces) == 0 {
+		return nil, nil
 	}
-	pieces := make([][]ledger.Piece, len(scopes))
-	for i, sc := range scopes {
-		if !q.ModelsTo.IsZero() {
-			pieces[i] = q.Brought(sc.Region, q.ModelsFrom, q.ModelsTo, sc.from, sc.to)
-			continue
+	add := func() (series []*Series, _ error) {
+		err := e.withTotal(ctx, q, scopes, pieces, u, func(t *total) (err error) {
+			series, err = t.series(ctx, u)
+			return err
+		})
+		folds := newAdder(e, q, scopes)
+		if err == nil {
+			err = folds.noteFolds(ctx, pieces)
 		}
-		r, err := e.unmixed(ctx, &q, sc)
 		if err != nil {
 			return nil, err
 		}
-		pieces[i] = r.JoinedPieces(sc.from, sc.to, q.Step)
+		lacking, err := folds.withoutExactCounts(ctx, pieces)
+		return append(folds.flagFolds(series), lacking...), err
 	}
-	run := func(fn func()) { fn() }
-	if q.Service == "" {
-		run = background.Do // it reads whole files, and must not hold up the quick queries
-	}
-	add := func() (series []*Series, err error) {
-		run(func() { series, err = newAdder(e, q, u).addAll(ctx, scopes, pieces) })
-		return series, err
-	}
-	if q.Unshared || q.MatchKey == "" && (q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil || q.MatchNested != nil || len(q.MatchDimensions) > 0) {
+	question := q.question()
+	if q.Unshared || question == "" {
 		return add()
 	}
 	var own []*Series
-	var names uint64
-	if q.calls() {
-		names = e.ledger.Known().Version()
-	}
-	key := answerKey(fmt.Sprintf("sums %q %q %q %q %q %q %v", q.Service, q.Kind, q.Dimensions, q.ByDimensions, q.callerRegions, q.MatchKey,
-		[]any{q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.AsPeer, q.CalleeSide, q.CallerSide, q.Exact, q.Withdrawals, q.withReceivers, names}), slices.Concat(pieces...))
+	key := heldKey(question+e.shownAs(&q), pieces)
 	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err

@@ -34,11 +34,11 @@ func (e *Engine) Timeline(ctx context.Context, f Filter) (*Timeline, error) {
 		return nil, fmt.Errorf("%w: a timeline has all of a service's spans, or those of the kind %s", ErrInvalid, Served)
 	}
 	return run(ctx, e, f, func(ctx context.Context, s *selection) (*Timeline, error) {
-		answer := &Timeline{Intervals: []Interval{}, Coverage: s.coverage(false)}
-		folded, err := s.foldedAway(ctx, "")
-		if answer.Incomplete = append(answer.Incomplete, folded...); err != nil {
+		coverage, err := s.marksByName(ctx, about{}, "")
+		if err != nil {
 			return nil, err
 		}
+		answer := &Timeline{Intervals: []Interval{}, Coverage: coverage}
 		if err := s.admit(ctx); err != nil {
 			return nil, err
 		}
@@ -67,15 +67,17 @@ func (s *selection) intervals(ctx context.Context, sc scope) ([]Interval, error)
 		Interval
 		windowOf
 	}
-	pieces, windows := sc.Pieces(sc.from, sc.to, PerWindow), map[windowOf][]Interval{}
+	// A block has ten windows in one read. Joins change no timeline.
+	pieces := slices.DeleteFunc(sc.JoinedPieces(sc.from, sc.to, PerWindow), func(p ledger.Piece) bool { return p.OfJoins })
+	windows := map[windowOf][]Interval{}
 	err := inOrder(ctx, len(pieces), func(i int) (rows []found, _ error) {
 		scanner := &scanner{Engine: s.engine, region: sc.Name, table: sums.Timeline, service: s.Service}
 		err := scanner.scan(ctx, &pieces[i], func(service string) func(*sums.Row) {
 			return func(r *sums.Row) {
-				if served := s.Kind == Served; served && r.Kind == 0 || !served && r.Kind == sums.RequestsAmong {
+				if served := s.Kind == Served; served && r.Kind == 0 || !served && r.Kind == sums.RequestsAmong || len(sc.CoarseRuns(r.Window, r.Window.Add(1))) > 0 {
 					return
 				}
-				for _, in := range r.Intervals(pieces[i].Record.Length) {
+				for _, in := range r.Intervals(sc.End(r.Window.Add(1)).Sub(r.Window)) {
 					rows = append(rows, found{Interval{sc.Name, service, in}, windowOf{service, r.Window.UnixNano()}})
 				}
 			}
@@ -87,6 +89,22 @@ func (s *selection) intervals(ctx context.Context, sc scope) ([]Interval, error)
 		}
 		return nil
 	})
+	// A step that is longer than a window has only its total.
+	for _, run := range sc.CoarseRuns(sc.from, sc.to) {
+		q := SumsQuery{Filter: Filter{Service: s.Service, Kind: s.Kind}, Table: sums.Brief, By: ByService, Step: run.Step, CountsOnly: true}
+		series, addErr := s.engine.addUp(ctx, q, []scope{{sc.Region, run.Start, run.End}}, &s.usage)
+		for _, found := range series {
+			if found.Unjudged {
+				continue
+			}
+			for _, p := range found.Points {
+				total := sums.Interval{Start: p.Start, End: p.Start.Add(run.Step), Count: p.Count, Errors: p.Errors, NoDetail: true}
+				windows[windowOf{found.Service, p.Start.UnixNano()}] = []Interval{{sc.Name, found.Service, total}}
+			}
+			addErr = cmp.Or(addErr, s.take(intervalBytes*int64(len(found.Points))))
+		}
+		err = cmp.Or(err, addErr)
+	}
 	var all []Interval
 	for _, w := range slices.SortedFunc(maps.Keys(windows), func(a, b windowOf) int {
 		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.start, b.start))
@@ -116,13 +134,16 @@ func (s *selection) nestedByJoins(ctx context.Context, sc scope) ([]ledger.Range
 		return nil, nil
 	}
 	windows := map[time.Time]bool{}
-	scanner := &scanner{Engine: s.engine, region: sc.Name, table: sums.Brief, service: s.Service}
+	scanner := &scanner{Engine: s.engine, region: sc.Name, table: sums.Brief, service: s.Service, countsOnly: true}
 	note := func(r *sums.Row) {
-		if r.Kind == span.KindServer {
+		if r.Kind == span.KindServer && r.Marks&sums.Withdrawn != 0 {
 			windows[r.Window] = true
 		}
 	}
-	for _, p := range sc.joinsAlone() {
+	for _, p := range sc.JoinedPieces(sc.from, sc.to, PerWindow) {
+		if p.Record != nil && !p.OfJoins {
+			continue
+		}
 		if err := scanner.scan(ctx, &p, func(string) func(*sums.Row) { return note }); err != nil {
 			return nil, err
 		}

@@ -75,8 +75,8 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		if q.Match != nil {
 			f.narrow = true
 			err := s.compute(ctx, func() error { return f.run(ctx) })
-			answer := &Traces{f.found, f.unknown, s.treeCoverage(), f.dealt}
-			return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
+			answer := &Traces{f.found, f.unknown, s.marks(about{trees: true}), f.dealt}
+			return answer, cmp.Or(err, s.doubtTimes(ctx, answer), s.doubtCountedOnly(ctx, answer))
 		}
 		doubts := slices.Clone(f.unknown)
 		// Operators who ask the same of the same models share one search.
@@ -96,8 +96,8 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		for i, t := range shared.Traces {
 			found[i] = t.Clone()
 		}
-		answer := &Traces{found, slices.Clone(shared.Unknown), s.treeCoverage(), shared.dealt}
-		return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
+		answer := &Traces{found, slices.Clone(shared.Unknown), s.marks(about{trees: true}), shared.dealt}
+		return answer, cmp.Or(err, s.doubtTimes(ctx, answer), s.doubtCountedOnly(ctx, answer))
 	})
 }
 
@@ -367,7 +367,7 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 			return nil, err
 		}
 		why := "no model regenerates it"
-		if gaps := s.coverage(true).Gaps; len(gaps) > 0 {
+		if gaps := s.marks(about{models: true}).Gaps; len(gaps) > 0 {
 			why = fmt.Sprintf("that window is %s in %s", gaps[0].State, gaps[0].Region)
 		}
 		return nil, fmt.Errorf("%w: trace %s would be in the window of %s, but %s", ErrNotFound, id, start.UTC().Format(time.RFC3339), why)

@@ -18,6 +18,7 @@ type usage struct {
 	engine *Engine
 	bytes  atomic.Int64
 	turn   chan struct{} // of which it holds a slot
+	pace   pace
 }
 
 // admit waits for a turn to read models. So such queries

@@ -45,7 +45,7 @@ func (e *Engine) ValueKeys(ctx context.Context, f Filter, most int) (keys []stri
 // having keeps the models with windows in those steps of the range in which its service has spans.
 func (s *selection) having(ctx context.Context, models []heldBy) ([]heldBy, error) {
 	q := SumsQuery{Filter: Filter{Service: s.Service}, By: ByRegion, Step: PerWindow, CountsOnly: true}
-	if s.To.Sub(s.From) > 4*time.Hour { // roll-ups are far cheaper
+	if s.To.Sub(s.From) > 4*time.Hour { // blocks are far cheaper
 		q.Step = 10 * time.Minute
 	}
 	series, err := s.engine.series(ctx, s, q)

@@ -55,15 +55,31 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 	begin := func() *valueCounter {
 		return &valueCounter{Engine: e, Filter: f, operation: operation, key: key, dimension: dimension, keys: map[string]bool{}, nested: map[string]uint64{}}
 	}
-	c, coverage, err := Models(ctx, e, f, begin, func(c *valueCounter, m Model) error { return c.addModel(ctx, m) })
+	add := func(c *valueCounter, m Model) error { return c.addModel(ctx, m) }
+	var c *valueCounter
+	var coverage Coverage
+	var err error
+	if dimension || !KeepsValues(f, operation) {
+		c, coverage, err = Models(ctx, e, f, begin, add)
+	} else {
+		c, coverage, err = readDetails(ctx, e, f, begin, add, (*valueCounter).addBlock)
+	}
 	if err == nil && f.Kind == Served && key != "" {
 		err = e.doubtCutRequests(ctx, f, c.nested, c.found)
 	}
 	if err != nil {
 		return nil, err
 	}
+	counted, err := e.CountedOnly(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	coverage.Incomplete = append(coverage.Incomplete, counted...)
 	return &ValueCounts{slices.Sorted(maps.Keys(c.keys)), c.found, coverage}, nil
 }
+
+// valueCountBytes is about the memory of one ValueCount in an answer.
+const valueCountBytes = 100
 
 // valueCounter is ValueCounts in the making.
 type valueCounter struct {
@@ -102,8 +118,7 @@ func (c *valueCounter) addService(ctx context.Context, m Model) error {
 		if v.parts[i].Reader != nil {
 			err = c.count(ctx, m, &v, &v.parts[i], &found)
 		}
-		const valueBytes = 100
-		if err = cmp.Or(err, ctx.Err(), m.Take(int64(len(found.Values)+1)*valueBytes)); err != nil {
+		if err = cmp.Or(err, ctx.Err(), m.Take(int64(len(found.Values)+1)*valueCountBytes)); err != nil {
 			return err
 		}
 		c.found = append(c.found, found)
@@ -126,7 +141,7 @@ func (c *valueCounter) count(ctx context.Context, m Model, v *modelValues, part 
 	for _, n := range reader.totals {
 		tallied += n[0] + n[1]
 	}
-	found.Exact = part.exact
+	found.Exact = part.exact && tallied >= part.spans
 	for i, row := range v.rows {
 		takes, judged := c.takes(row)
 		if elsewhere := reader.totals[i] == [2]uint64{} && tallied == part.spans; elsewhere || !takes && judged {

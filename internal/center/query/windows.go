@@ -36,13 +36,18 @@ type Region struct {
 	// Windows before SumsFrom are expired, and those before ModelsFrom have sums only.
 	SumsFrom   time.Time `json:"sums_from,omitzero"`
 	ModelsFrom time.Time `json:"models_from,omitzero"`
+	// DetailsFrom is how far back profiles and counts by value reach.
+	DetailsFrom time.Time `json:"details_from,omitzero"`
+	// Windows before CompactedUntil are kept only in blocks.
+	CompactedUntil time.Time `json:"compacted_until,omitzero"`
 	// Conflicts is the windows that got a second model, whether or not it counts.
 	Conflicts []time.Time       `json:"conflicts,omitempty"`
 	Heartbeat *ledger.Heartbeat `json:"heartbeat"` // nil if there never was one
 	// Lengths is ledger.Region.Lengths. Window is only the newest.
 	Lengths func(from, to time.Time) []time.Duration `json:"-"`
-	// Align widens a range to whole windows.
-	Align func(from, to time.Time) (time.Time, time.Time) `json:"-"`
+	// These are those of ledger.Region.
+	Align, AlignDetails func(from, to time.Time) (time.Time, time.Time) `json:"-"`
+	CoarseRuns          func(from, to time.Time) []ledger.CoarseRun     `json:"-"`
 }
 
 // Regions returns every region that is configured or has reported, by name.
@@ -52,7 +57,11 @@ func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
 		for i, r := range s.scopes {
 			regions[i] = Region{
 				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: heartbeatOf(r.Region), Lengths: r.Lengths, Align: r.Align,
-				SumsFrom: r.Horizon.Sums, ModelsFrom: clock.Later(r.Horizon.Models, r.Horizon.Sums),
+				SumsFrom: r.Horizon.Sums, ModelsFrom: clock.Later(r.Horizon.Models, r.Horizon.Sums), CompactedUntil: r.Horizon.Folded,
+				AlignDetails: r.AlignDetails, CoarseRuns: r.CoarseRuns,
+			}
+			if r.DetailsFrom().After(r.First) {
+				regions[i].DetailsFrom = r.DetailsFrom()
 			}
 			for _, c := range r.Conflicts {
 				regions[i].Conflicts = append(regions[i].Conflicts, c.Start)
@@ -64,13 +73,15 @@ func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
 
 // Coverage returns what an answer from sums would lack. It reads no file.
 func (e *Engine) Coverage(ctx context.Context, f Filter) (Coverage, error) {
-	return run(ctx, e, f, func(_ context.Context, s *selection) (Coverage, error) { return s.coverage(false), nil })
+	return run(ctx, e, f, func(_ context.Context, s *selection) (Coverage, error) { return s.marks(about{}), nil })
 }
 
 // Window is one window of one region.
 type Window struct {
 	ledger.Window
 	CoarsenedServices []model.Coarsened `json:"coarsened_services,omitempty"`
+	// CountedOnly is how many of its spans are in no tree, as the region was overloaded.
+	CountedOnly uint64 `json:"counted_only,omitempty"`
 }
 
 // Windows lists the windows from each region's first to the one that is open
@@ -104,8 +115,7 @@ func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Wind
 			if reach := recentWindows * sc.Length; f.From.IsZero() && sc.Epoch > 0 {
 				sc.from, sc.to = clock.Earlier(sc.to, sc.Next).Add(-reach), clock.Earlier(sc.to, sc.Next.Add(reach))
 			}
-			length := clock.Earlier(sc.to, clock.Later(now, sc.Next)).Sub(clock.Later(sc.from, sc.First))
-			if sc.Epoch > 0 && len(all)+int(length/sc.Length) > maxWindows {
+			if sc.Epoch > 0 && len(all)+sc.CountWindows(sc.from, sc.to, now) > maxWindows {
 				return nil, fmt.Errorf("%w: the range has over %d windows", ErrLimit, maxWindows)
 			}
 			for _, w := range sc.Windows(sc.from, sc.to, now) {
@@ -144,8 +154,19 @@ func (e *Engine) detail(ctx context.Context, sc scope, service string, list wind
 	for i := range list {
 		list[i].Spans, list[i].Coarsened = 0, len(list[i].CoarsenedServices) > 0
 	}
-	s := &scanner{Engine: e, region: sc.Name, table: sums.Brief, service: service}
-	count := func(r *sums.Row) { list.at(r.Window).Spans += r.Value(false).Count }
+	s := &scanner{Engine: e, region: sc.Name, table: sums.Brief, service: service, countsOnly: true}
+	count := func(r *sums.Row) {
+		w, v := list.at(r.Window), r.Value(false)
+		if r.Marks&sums.Withdrawn == 0 {
+			w.Spans += v.Count
+		} else { // a block also has the rows by which joins move spans
+			w.Spans -= v.Count
+		}
+		if v.MayBeLow && !w.Coarsened && r.Window.Before(sc.Horizon.Folded) { // this is how a block says that a model had no room for the service
+			w.gaveUp(map[string]int{}, service, model.GaveUpServices, v)
+			w.Coarsened = true
+		}
+	}
 	for _, p := range list.pieces(sc) {
 		if err := s.scan(ctx, &p, func(string) func(*sums.Row) { return count }); err != nil {
 			return err
@@ -159,7 +180,7 @@ func (e *Engine) findCoarsened(ctx context.Context, sc scope, service string, li
 	s := &scanner{Engine: e, region: sc.Name, table: sums.GaveUp, service: service}
 	named := map[*Window]map[string]int{}
 	for _, p := range list.pieces(sc) {
-		if !slices.ContainsFunc(p.Windows(), func(t time.Time) bool { return list.at(t).Coarsened }) {
+		if p.Record == nil && !sc.IsCoarsened(p.From, p.To) || p.Record != nil && !slices.ContainsFunc(p.Windows(), func(t time.Time) bool { return list.at(t).Coarsened }) {
 			continue
 		}
 		x, err := e.index(ctx, sc.Name, p.Sums)
@@ -178,7 +199,7 @@ func (e *Engine) findCoarsened(ctx context.Context, sc scope, service string, li
 				if named[w] == nil {
 					named[w] = map[string]int{}
 				}
-				w.gaveUp(named[w], cmp.Or(service, flagged), string(r.Name), r.Value(false).Error)
+				w.gaveUp(named[w], cmp.Or(service, flagged), string(r.Name), r.Value(false))
 			}
 		})
 		if err != nil {
@@ -189,14 +210,16 @@ func (e *Engine) findCoarsened(ctx context.Context, sc scope, service string, li
 }
 
 // gaveUp adds to a service's entry, whose place index keeps.
-func (w *Window) gaveUp(index map[string]int, service, what string, bound float64) {
+func (w *Window) gaveUp(index map[string]int, service, what string, v *sums.Value) {
 	i, ok := index[service]
 	if !ok {
 		i, index[service] = len(w.CoarsenedServices), len(w.CoarsenedServices)
 		w.CoarsenedServices = append(w.CoarsenedServices, model.Coarsened{Service: service})
 	}
 	c := &w.CoarsenedServices[i]
-	c.Error = max(c.Error, bound)
+	if c.Error = max(c.Error, v.Error); what == model.GaveUpWholeTraces {
+		c.CountedOnly, w.CountedOnly = c.CountedOnly+v.Count, w.CountedOnly+v.Count
+	}
 	if !slices.Contains(c.GaveUp, what) {
 		c.GaveUp = append(c.GaveUp, what)
 	}

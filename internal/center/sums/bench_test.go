@@ -55,8 +55,8 @@ func BenchmarkMinute(b *testing.B) {
 		if err != nil {
 			return err
 		}
-		made, guide, err := sums.FromModel(m, start)
-		b.ReportMetric(float64(len(file)+len(guide))/1e6, "MB-of-model-and-guide")
+		made, queryIndex, err := sums.FromModel(m, start)
+		b.ReportMetric(float64(len(file)+len(queryIndex))/1e6, "MB-of-model-and-guide")
 		b.ReportMetric(float64(len(made.Data))/1e6, "MB")
 		b.ReportMetric(float64(made.Callees+made.Callers)/1e6, "MB-of-ends")
 		return err
@@ -65,7 +65,7 @@ func BenchmarkMinute(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	made, guide, err := sums.FromModel(m, start)
+	made, queryIndex, err := sums.FromModel(m, start)
 	catalog, catalogErr := m.Catalog()
 	if err != nil || catalogErr != nil {
 		b.Fatal(err, catalogErr)
@@ -78,8 +78,8 @@ func BenchmarkMinute(b *testing.B) {
 		}
 		anchors = append(anchors, g.Links.Anchors...)
 	}
-	stored, open := slices.Concat(file, guide), made.Data[:int64(len(made.Data))-made.Callees-made.Callers]
-	timed("answer", func(b *testing.B) error { // as if all its anchors came out of a reserve
+	stored, open := slices.Concat(file, queryIndex), made.Data[:int64(len(made.Data))-made.Callees-made.Callers]
+	timed("answer", func(b *testing.B) error { // as if all its anchors came out of a span index
 		m, err := model.OpenAt(int64(len(stored)), func(offset, n int64) ([]byte, error) { return stored[offset : offset+n], nil })
 		if err != nil {
 			return err

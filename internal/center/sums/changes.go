@@ -2,6 +2,8 @@ package sums
 
 import (
 	"maps"
+	"slices"
+	"time"
 
 	"tracefold/internal/model/stitch"
 )
@@ -47,11 +49,43 @@ type changeCounter struct {
 	changes changes
 	callees map[likeCalls]map[string]bool // see Joins
 	sides   map[side]*side                // each batch decodes its own
+	filed   []Filed
+}
+
+// Filed says that the sums of some windows already have all that the ends of some models change among themselves.
+// That is so when calls are joined again from the start, beside a block that has outlasted the ledger.
+type Filed struct {
+	Parties map[*Party]bool
+	Covers  func(window time.Time) bool // no two of a step's cover the same one
+}
+
+// leaveOut takes what is filed already out of the difference between the corrections that hold before and after a step's new ends.
+func (f Filed) leaveOut(before, after map[correction]bool, old, all []*end) {
+	among := func(ends []*end) map[correction]bool {
+		return settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return !f.Parties[e.party] }))
+	}
+	cancel := func(these, others, side, otherSide map[correction]bool) {
+		for one := range these {
+			switch {
+			case others[one] || !f.Covers(time.UnixMilli(one.span.window)):
+			case side[one]:
+				delete(side, one)
+			default:
+				otherSide[one] = true
+			}
+		}
+	}
+	filedBefore, filedAfter := among(old), among(all)
+	cancel(filedAfter, filedBefore, after, before)
+	cancel(filedBefore, filedAfter, before, after)
 }
 
 // settle adds what the new ones among some ends change. The ends are in order.
 func (c *changeCounter) settle(old, all []*end) {
 	before, after, cause, known := settle(old), settle(all), causes(all), map[*side]*side{}
+	for _, f := range c.filed {
+		f.leaveOut(before, after, old, all)
+	}
 	like := func(e *end) likeEnds {
 		if e == nil {
 			return likeEnds{}

@@ -3,20 +3,18 @@ package sums
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/span/redact"
 )
 
-// Unpack returns the rows of one of the file's blocks, without any credentials that an earlier release left in their names and dimensions.
-func (x *Index) Unpack(t Table, block []byte) ([]byte, error) {
-	rows, err := Unpack(block)
-	if err != nil || !x.unblanked || t != Operations && t != Rows && t != Suspects {
-		return rows, err
+// blank returns some of the file's rows without any credentials that an earlier release left in their names and dimensions.
+func (x *Index) blank(t Table, rows []byte) ([]byte, error) {
+	if !x.unblanked || t != Operations && t != Rows && t != Suspects {
+		return rows, nil
 	}
 	out := make([]byte, 0, len(rows))
-	err = x.Scan(rows, new(Row), func(time.Time) bool { return true }, func(r *Row) {
+	err := x.Scan(rows, new(Row), everyWindow, func(r *Row) {
 		if t != Suspects {
 			out = x.appendRow(out, r, r.Key().blanked())
 		} else if key, value := SuspectOf(string(r.Name)); redact.Stored(key, value) == value {
@@ -35,7 +33,7 @@ func (k Key) blanked() Key {
 	return k
 }
 
-// A service's name is a key for joins and roll-ups, so those keep it as it was stored, and only queries blank it.
+// A service's name is a key for joins and blocks of history, so those keep it as it was stored, and only queries blank it.
 // Both ends of a call are in the index, which therefore tells whether any row needs that.
 
 func hasCredential(service string) bool { return redact.Name.Redact(service) != service }
@@ -70,7 +68,7 @@ func (x *Index) Renamed(t Table, b Block) (Block, error) {
 	if t != Calls && t != Callers && t != Deployments {
 		return Block{shown.Service, b.Rows}, nil
 	}
-	err := x.Scan(b.Rows, new(Row), func(time.Time) bool { return true }, func(r *Row) { shown.Rows = x.appendRow(shown.Rows, r, r.Key().blanked()) })
+	err := x.Scan(b.Rows, new(Row), everyWindow, func(r *Row) { shown.Rows = x.appendRow(shown.Rows, r, r.Key().blanked()) })
 	return shown, err
 }
 
@@ -81,5 +79,5 @@ func (x *Index) appendRow(dst []byte, r *Row, k Key) []byte {
 	} else {
 		dst = appendKey(dst, r.Window.Sub(x.base), k)
 	}
-	return codec.AppendBytes(dst, r.encoded)
+	return codec.AppendBytes(dst, r.block[r.encoded:r.end])
 }

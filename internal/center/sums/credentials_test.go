@@ -7,19 +7,12 @@ import (
 )
 
 func TestSumsOfAnEarlierReleaseLoseTheirCredentialsWhenReadOrRolledUp(t *testing.T) {
-	start := time.Unix(1_800_000_000, 0)
 	w := newWriter(start)
 	for _, table := range []Table{Operations, Rows} {
 		w.add(table, "shop", start, Key{Name: "GET /a?token=s3cr3t", Dimensions: Dimensions("").With("api_key", "s3cr3t").With("token", "4711")}, &Value{Count: 3})
 	}
-	file, earlier := w.finish(), format
-	index, _ := format.Unwrap(file.Data[:file.IndexBytes]) // it was just made
-	earlier.Version = 6
-	copy(file.Data, earlier.Wrap(nil, index))
-	rolled, err := RollUp([]Source{{File: file, Keep: func(time.Time) bool { return true }}}, start)
-	if err != nil {
-		t.Fatal(err)
-	}
+	file := asVersion(t, w, 6)
+	rolled := compacted(t, time.Hour, sourceOf(t, file, everyWindow))
 	for _, f := range []File{file, rolled} {
 		x, err := f.index()
 		if err != nil {

@@ -64,3 +64,31 @@ func scaled(h hist.Histogram, times float64) hist.Histogram {
 	}
 	return out
 }
+
+// Weigher makes an Estimate of many values, without a histogram for each. It is large, and is for one goroutine.
+type Weigher struct {
+	sum       Estimate
+	durations hist.Dense
+}
+
+// Begin starts an estimate of at most so many spans.
+func (w *Weigher) Begin(spans float64) *Weigher {
+	w.sum = Estimate{split: splitFor(spans)}
+	return w
+}
+
+// Add adds spans that each stand for so many.
+func (w *Weigher) Add(v *Value, weight float64) {
+	e, times := &w.sum, math.Round(math.Ldexp(weight, w.sum.split))
+	e.Count, e.Errors, e.Sampled = e.Count+v.Count, e.Errors+v.Errors, e.Sampled || weight != 1
+	e.Spans, e.Failures = e.Spans+weight*float64(v.Count), e.Failures+weight*float64(v.Errors)
+	for _, b := range v.Durations {
+		w.durations.Count(b.Index, uint64(math.Ceil(float64(b.Count)*times)))
+	}
+}
+
+// Finish returns the estimate, with its histogram in the memory of buf. That counts in parts of a span even if none was sampled, so it cannot be added to.
+func (w *Weigher) Finish(buf hist.Histogram) Estimate {
+	w.sum.Durations = w.durations.Take(buf)
+	return w.sum
+}

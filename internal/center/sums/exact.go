@@ -25,6 +25,10 @@ const (
 	// These are the servers Received whose parent's service keeps fewer of its spans than theirs, or more. They have no durations.
 	FromThinner
 	FromThicker
+	// These are the spans whose ancestors end in a parent that no join has found, so that they may be nested in it. Only joins count them, with no durations.
+	// LooseServed leaves out the tops of fragments that are Received from CallerNotSeen, which are most of those requests.
+	LooseSent
+	LooseServed
 )
 
 // Indirect marks the rows of the exact tables whose spans are call.Indirect, and those of polls that say that they brought a message.
@@ -36,11 +40,11 @@ const WithoutExactCounts = "(no exact counts)"
 // Exact returns the exact table that is indexed as Calls or Callers is.
 func (t Table) Exact() Table { return t - Calls + ExactCalls }
 
+func (t Table) hasCalls() bool { return t == Calls || t == ExactCalls || t.byCallee() }
+func (t Table) byCallee() bool { return t == Callers || t == ExactCallers }
+
 // HasExactCounts reports whether the file has the exact tables. If so, WithoutExactCounts has the windows that they lack.
 func (x *Index) HasExactCounts() bool { return x.stored > ExactCalls }
-
-// Start returns that of the file's first own window.
-func (x *Index) Start() time.Time { return x.base }
 
 // exactCalls is rows of the exact tables in the making, by their Status.
 type exactCalls map[span.Status]calls
@@ -53,7 +57,7 @@ func (cs exactCalls) add(what span.Status, c edge, v *Value) {
 }
 
 func (cs exactCalls) rows(s *scratch) (all []callRow) {
-	for what := Sent; what <= FromThicker; what++ {
+	for what := Sent; what <= LooseServed; what++ {
 		for _, r := range cs[what].rows(s) {
 			r.Status = what
 			all = append(all, r)
@@ -161,13 +165,11 @@ func (w *writer) addLacking(window time.Time) {
 }
 
 // noteLacking calls fn with the window of each row that a file of an earlier release has for the services' spans, of those that it is to keep.
-func (s Source) noteLacking(x *Index, fn func(window time.Time)) (err error) {
-	for i := 0; !x.HasExactCounts() && i < x.Len() && err == nil; i++ {
-		err = s.parts(x, Brief, x.Service(i))(func(rows []byte) error {
-			return x.Scan(rows, new(Row), s.Keep, func(r *Row) { fn(r.Window) })
-		})
+func (s *Source) noteLacking(fn func(window time.Time)) error {
+	if s.HasExactCounts() {
+		return nil
 	}
-	return err
+	return s.each(Brief, func(_ string, r *Row) { fn(r.Window) })
 }
 
 // exactSide is the part of a side that the exact counts need, beside Span.Own and Facts.Above.

@@ -43,7 +43,7 @@ func (x *Index) Folds(parts Parts, keep func(window time.Time) bool) (Folds, err
 			f.Catches = append(f.Catches, Catch{r.Key(), r.Window})
 		}
 	}
-	err := parts(func(rows []byte) error { return x.Scan(rows, new(Row), func(time.Time) bool { return true }, note) })
+	err := parts(func(rows []byte) error { return x.Scan(rows, new(Row), everyWindow, note) })
 	for name := range low {
 		delete(f.Own, name)
 	}
@@ -64,57 +64,4 @@ func (x *Index) Has(service string) bool {
 func (x *Index) isPartial(i int) bool {
 	_, found := slices.BinarySearch(x.partial, i)
 	return found
-}
-
-// rows returns a service's rows in a table of a whole file.
-func (s Source) rows(x *Index, t Table, service string) ([]byte, error) {
-	i, ok := x.Find(service)
-	if !ok {
-		return nil, nil
-	}
-	return x.Unpack(t, s.Data[x.Offset(t, i):x.Offset(t, i+1)])
-}
-
-// shortfall is what the sources may have folded away of one service in one step. See Catch.
-type shortfall struct {
-	whole bool
-	folds []Folds
-}
-
-func shortfallOf(sources []Source, indexes []*Index, service string) (s shortfall, _ error) {
-	for i, x := range indexes {
-		if !x.Has(service) {
-			refused, err := sources[i].rows(x, GaveUp, names.OtherServices)
-			if err == nil {
-				err = x.Scan(refused, new(Row), sources[i].Keep, func(*Row) { s.whole = true })
-			}
-			if err != nil {
-				return s, err
-			}
-		}
-		rows, err := sources[i].rows(x, GaveUp, service)
-		if err == nil && FoldsNames(rows) {
-			var f Folds
-			f, err = x.Folds(sources[i].parts(x, Operations, service), sources[i].Keep)
-			s.folds = append(s.folds, f)
-		}
-		if err != nil {
-			return s, err
-		}
-	}
-	return s, nil
-}
-
-// mayLack reports whether a source may have folded away any spans of a name.
-func (s *shortfall) mayLack(name string) bool {
-	return slices.ContainsFunc(s.folds, func(f Folds) bool {
-		return !f.Own[name] && slices.ContainsFunc(f.Catches, func(c Catch) bool { return c.Takes(name) })
-	})
-}
-
-// touches reports whether a row of a table may be low.
-func (s *shortfall) touches(t Table, k Key) bool {
-	return s.whole && t != GaveUp || (t == Operations || t == Rows) && slices.ContainsFunc(s.folds, func(f Folds) bool {
-		return !f.Own[k.Name] && slices.ContainsFunc(f.Catches, func(c Catch) bool { return c.Kind == k.Kind && c.Status == k.Status && c.Takes(k.Name) })
-	})
 }

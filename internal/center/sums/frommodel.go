@@ -77,7 +77,7 @@ func begin(m *model.Model, region string, start time.Time, known Memory, joined 
 		for _, held := range m.Summary().Windows {
 			for _, c := range held.Coarsened {
 				for _, what := range c.GaveUp {
-					w.add(GaveUp, c.Service, held.Start, Key{Name: what, Marks: marks}, &Value{Error: c.Error, Coarsened: true})
+					w.add(GaveUp, c.Service, held.Start, Key{Name: what, Marks: marks}, &Value{Count: c.SpansWithout(what), Error: c.Error, Coarsened: true})
 				}
 			}
 		}
@@ -204,7 +204,9 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 	}
 	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested || polls)
 	if roots {
-		keys[0].Marks, keys[1].Marks = keys[0].Marks|Root, keys[1].Marks|Root
+		for i := range keys[:len(keys)-1] { // all but Brief
+			keys[i].Marks |= Root
+		}
 	}
 	window := s.Window.Sub(a.base)
 	a.write(Rows, windowKey{window, keys[0]}, &v)

@@ -47,10 +47,10 @@ func (s *side) like() likeCalls {
 	return likeCalls{s.node, s.operation, s.Span.To, s.window, s.Failed}
 }
 
-// Join takes a step, in about so much memory. The parties are in order of region and start.
-func Join(parties []*Party, memoryBytes int64) (*Joins, error) {
+// Join takes a step, in about so much memory. The parties are in order of region and start. It leaves out what is filed already.
+func Join(parties []*Party, filed []Filed, memoryBytes int64) (*Joins, error) {
 	const keyBytes = 2 << 10 // for its few ends, while they are settled
-	counter := changeCounter{changes{}, map[likeCalls]map[string]bool{}, map[side]*side{}}
+	counter := changeCounter{changes{}, map[likeCalls]map[string]bool{}, map[side]*side{}, filed}
 	err := gather(parties, int(max(memoryBytes/keyBytes, 1)), func(ends []*end) {
 		slices.SortFunc(ends, compareEnds)
 		counter.settle(slices.DeleteFunc(slices.Clone(ends), (*end).isNew), ends)
@@ -204,9 +204,9 @@ func (j *Joins) Finish(start time.Time, earlier File) (File, []time.Time, error)
 		w.add(Deployments, from.caller.name, rows[0].window, from.key(to, scratch), &Value{Count: 1})
 	})
 	if earlier.Data != nil {
-		x, err := earlier.index()
+		s, err := earlier.Source(note)
 		if err == nil {
-			err = w.copy(earlier, x, note)
+			err = w.copy(s)
 		}
 		if err != nil {
 			return File{}, nil, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -38,8 +39,11 @@ type Known struct {
 	places      map[string][]Dimensions // those of the deployments, by name
 	consumers   map[consumer]time.Time
 	answers     answers
+	noted       map[uint64]int32 // see repeats
+	swept       time.Time        // the time before which answers were last forgotten
 	stores      stores
-	version     uint64 // see Version
+	version     uint64 // with the number of services, that of its Names
+	names       atomic.Pointer[Names]
 }
 
 // consumer is a version of a service that has consumer spans for a topic.
@@ -51,33 +55,55 @@ type consumer struct {
 
 // Learn takes in a region's sums file, given its index and the bytes of its table Deployments.
 func (k *Known) Learn(region string, x *Index, table []byte) error {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.services == nil {
-		k.services, k.deployments, k.consumers = map[string]time.Time{}, map[node]time.Time{}, map[consumer]time.Time{}
-		k.places, k.answers = map[string][]Dimensions{}, answers{}
-	}
-	row, first := new(Row), x.Offset(Deployments, 0)
+	var unpacker Unpacker
+	first := x.Offset(Deployments, 0)
 	for i := range x.Len() {
-		service := strings.Clone(x.Service(i))
-		if x.Offset(Brief, i) < x.Offset(Brief, i+1) {
-			see(k.services, service, x.base)
-		}
-		rows, err := Unpack(table[x.Offset(Deployments, i)-first : x.Offset(Deployments, i+1)-first])
+		rows, err := unpacker.Unpack(x, Deployments, table[x.Offset(Deployments, i)-first:x.Offset(Deployments, i+1)-first], Grain{CountsOnly: true})
 		if err == nil {
-			err = x.Scan(rows, row, func(time.Time) bool { return true }, func(r *Row) {
-				key := r.Key()
-				if k.note(region, service, key, x.base); x.unblanked && key.Kind == ToTopic { // which did not say where its consumer spans are
-					key.Kind = untiedConsumers
-					k.note(region, service, key, x.base)
-				}
-			})
+			err = k.learnService(region, x, i, rows)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (k *Known) learnService(region string, x *Index, i int, rows []byte) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.services == nil {
+		k.services, k.deployments, k.consumers = map[string]time.Time{}, map[node]time.Time{}, map[consumer]time.Time{}
+		k.places, k.answers, k.noted = map[string][]Dimensions{}, answers{}, map[uint64]int32{}
+	}
+	service := strings.Clone(x.Service(i))
+	if x.Offset(Brief, i) < x.Offset(Brief, i+1) {
+		see(k.services, service, x.base)
+	}
+	seed, hour := xxh3.HashString(service), int32(x.base.Unix()/3600)
+	return x.Scan(rows, new(Row), everyWindow, func(r *Row) {
+		if r.Kind == ToHost && k.repeats(xxh3.HashSeed(r.ID(), seed), hour) {
+			return
+		}
+		key := r.Key()
+		if k.note(region, service, key, x.base); x.unblanked && key.Kind == ToTopic { // which did not say where its consumer spans are
+			key.Kind = untiedConsumers
+			k.note(region, service, key, x.base)
+		}
+	})
+}
+
+// repeats reports whether a row that names an answerer was noted for this hour or a later one. If not, it takes that to be done now.
+// Each minute of each region has a hundred thousand such rows, nearly all the same, and only their hour matters.
+func (k *Known) repeats(row uint64, hour int32) bool {
+	if last, ok := k.noted[row]; ok && last >= hour {
+		return true
+	}
+	if len(k.noted) >= 2*maxKnown {
+		clear(k.noted)
+	}
+	k.noted[row] = hour
+	return false
 }
 
 // note takes in a row of the table Deployments. Before version 6 a service's rows named its callees, which says as much.
@@ -126,7 +152,10 @@ func (k *Known) Forget(before time.Time) {
 	forget(k.services, before)
 	forget(k.deployments, before)
 	forget(k.consumers, before)
-	maps.DeleteFunc(k.answers, func(_ way, seen map[node]time.Time) bool { forget(seen, before); return len(seen) == 0 })
+	if !before.Equal(k.swept) { // they are many, and every region's window brings the same time
+		k.swept = before
+		maps.DeleteFunc(k.answers, func(_ way, seen map[node]time.Time) bool { forget(seen, before); return len(seen) == 0 })
+	}
 	clear(k.places)
 	k.version = k.stores.forget(before)
 	for d := range k.deployments {
@@ -136,13 +165,6 @@ func (k *Known) Forget(before time.Time) {
 
 func (k *Known) place(d node) {
 	k.places[d.name], k.version = append(k.places[d.name], d.where), k.version+xxh3.HashString(d.name+" "+string(d.where))
-}
-
-// Version changes whenever Named or Apart may return something else.
-func (k *Known) Version() uint64 {
-	k.mu.RLock()
-	defer k.mu.RUnlock()
-	return k.version + uint64(len(k.services))
 }
 
 func forget[K comparable](seen map[K]time.Time, before time.Time) {

@@ -137,14 +137,14 @@ type ReadFunc = func(offset, n int64) ([]byte, error)
 
 // InMemory reads a file that is in memory.
 func InMemory(b []byte) ReadFunc {
-	return func(offset, n int64) ([]byte, error) { return b[offset : offset+n], nil }
+	return func(offset, n int64) ([]byte, error) { return b[offset : offset+n : offset+n], nil }
 }
 
 // Ends is an open list: some of the callers or the callees of one model's split calls. The zero value is empty. It is for one goroutine.
 type Ends struct {
 	Claims []stitch.Claim
 
-	read ReadFunc
+	read, readKeys ReadFunc
 	// convert, if it is set, makes the whole list again from the file of an earlier release. It then takes the place of read.
 	convert      func() ([]byte, error)
 	keyed, loose int
@@ -158,7 +158,7 @@ type Ends struct {
 
 // openList reads the head of a list. It returns nil if the list is of an earlier version.
 func openList(size int64, read ReadFunc) (*Ends, error) {
-	l := &Ends{read: read}
+	l := &Ends{read: read, readKeys: read}
 	if size == 0 {
 		return l, nil
 	}
@@ -191,12 +191,17 @@ func openList(size int64, read ReadFunc) (*Ends, error) {
 
 func (l *Ends) size(section int) int64 { return l.starts[section+1] - l.starts[section] }
 
+// ReadEntriesWith has the list read all but its head and its keys with another function. Every step of the joins needs those, and few need more.
+func (l *Ends) ReadEntriesWith(read ReadFunc) { l.read = read }
+
 // section reads all of one.
 func (l *Ends) section(s int) (_ []byte, err error) {
 	switch {
 	case l.loaded[s] != nil || l.size(s) == 0:
 	case l.convert != nil:
 		err = l.loadConverted()
+	case s == prefixSection:
+		l.loaded[s], err = l.readKeys(l.starts[s], l.size(s))
 	default:
 		l.loaded[s], err = l.read(l.starts[s], l.size(s))
 	}

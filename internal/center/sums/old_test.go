@@ -31,7 +31,7 @@ func rowsOf(t *testing.T, f File, table Table, service string) (lines []string) 
 		t.Fatal(err)
 	}
 	i, _ := x.Find(service)
-	rows, err := Unpack(f.Data[x.Offset(table, i):x.Offset(table, i+1)])
+	rows, err := x.Unpack(table, f.Data[x.Offset(table, i):x.Offset(table, i+1)])
 	if err == nil {
 		err = x.Scan(rows, new(Row), start.Equal, func(r *Row) {
 			v := r.Value(true)
@@ -45,14 +45,11 @@ func rowsOf(t *testing.T, f File, table Table, service string) (lines []string) 
 	return lines
 }
 
-func TestVersion3RollsUpAsRowsWithUnknownDimensionsBesideNewOnes(t *testing.T) {
+func TestVersion3CompactsAsRowsWithUnknownDimensionsBesideNewOnes(t *testing.T) {
 	old, w := oldFiles(t), newWriter(start)
 	w.add(Rows, "back", start, Key{Name: "get", Dimensions: Dimensions("").With(span.DimRoute, "/a"), Kind: span.KindServer},
 		&Value{Count: 7, Durations: hist.Histogram{{Index: hist.Index(2e6), Count: 7}}})
-	file, err := RollUp([]Source{{File: old[0], Keep: start.Equal}, {File: old[1], Keep: start.Equal}, {File: w.finish(), Keep: start.Equal}}, start)
-	if err != nil {
-		t.Fatal(err)
-	}
+	file := compacted(t, 1, sourceOf(t, old[0], start.Equal), sourceOf(t, old[1], start.Equal), sourceOf(t, w.finish(), start.Equal))
 	want := []string{`get "/a" unknown=false 0/7 2ms`, `get "" unknown=true 0/5 10ms`, `get "" unknown=true 5/5 10ms`}
 	if got := rowsOf(t, file, Rows, "back"); !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
@@ -67,7 +64,7 @@ func TestCutCallsOfVersion1AreJoined(t *testing.T) {
 			return cutsOf(lists[:f.Callees], lists[f.Callees:])
 		}})
 	}
-	joins, err := Join(parties, 1<<30)
+	joins, err := Join(parties, nil, 1<<30)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,11 +78,11 @@ func TestCutCallsOfVersion1AreJoined(t *testing.T) {
 func TestWhatIsMadeOfOldFilesSaysThatItLacksExactCounts(t *testing.T) {
 	old, lacking := oldFiles(t), func(f File) bool { return len(rowsOf(t, f, ExactCalls, WithoutExactCounts)) > 0 }
 	for name, of := range map[string]func(File) (File, error){
-		"a roll-up": func(f File) (File, error) {
-			return RollUp([]Source{{File: newWriter(start).finish(), Keep: start.Equal}, {File: f, Keep: start.Equal}}, start)
+		"an hour's block": func(f File) (File, error) {
+			return compact(time.Hour, sourceOf(t, newWriter(start).finish(), start.Equal), sourceOf(t, f, start.Equal))
 		},
-		"a merged file":  func(f File) (File, error) { return Merge([]File{f}, start, start.Add(time.Hour)) },
-		"a trimmed file": func(f File) (File, error) { return From(f, start) },
+		"a block of windows": func(f File) (File, error) { return compact(1, sourceOf(t, f, everyWindow)) },
+		"a trimmed file":     func(f File) (File, error) { return From(f, start) },
 	} {
 		once, err := of(old[0])
 		if err != nil {

@@ -19,7 +19,7 @@ const partBytes = 8 << 20
 
 // compresses reports whether a table's rows have names, which makes them worth compressing.
 func compresses(t Table) bool {
-	return t == Operations || t == Rows || t == Calls || t == Callers || t == Deployments || t == Timeline || t == ExactCalls || t == ExactCallers
+	return t == Operations || t == Rows || t == Calls || t == Callers || t == Deployments || t == Timeline || t == ExactCalls || t == ExactCallers || t == Values || t.isCopy()
 }
 
 // spill moves rows into their block, which may be nil at first, once they fill a part.
@@ -35,11 +35,14 @@ func endBlock(t Table, block, rows []byte) []byte {
 	if block == nil {
 		return blockOf(t, rows)
 	}
-	return compressor.EncodeAll(rows, block)
+	return compressorOf(t).EncodeAll(rows, block)
 }
 
 // HasParts reports whether a block is too large to unpack at once.
 func HasParts(t Table, block []byte) bool {
+	if isSection(block) {
+		return block[0] == sectionLarge
+	}
 	var first zstd.Header
 	return compresses(t) && len(block) > 0 && block[0] == blockZstd && first.Decode(block[1:]) == nil && first.FrameContentSize >= partBytes
 }
@@ -48,10 +51,13 @@ func HasParts(t Table, block []byte) bool {
 type Parts func(fn func(rows []byte) error) error
 
 // Parts is Unpack for a block of any size.
-func (x *Index) Parts(t Table, block []byte) Parts {
+func (x *Index) Parts(t Table, block []byte) Parts { return x.PartsAs(t, block, Grain{ByStep: true}) }
+
+// PartsAs is UnpackAs for a block of any size.
+func (x *Index) PartsAs(t Table, block []byte, grain Grain) Parts {
 	return func(fn func(rows []byte) error) error {
 		pass := func(block []byte) error {
-			rows, err := x.Unpack(t, block)
+			rows, err := x.UnpackAs(t, block, grain)
 			if err != nil {
 				return err
 			}
@@ -59,6 +65,9 @@ func (x *Index) Parts(t Table, block []byte) Parts {
 		}
 		if !HasParts(t, block) {
 			return pass(block)
+		}
+		if isSection(block) {
+			return unpackSection(block, grain, partBytes/8, fn)
 		}
 		return x.split(block[1:], pass)
 	}
@@ -93,10 +102,9 @@ func (x *Index) split(compressed []byte, fn func(block []byte) error) error {
 
 // wholeRows returns the length of some rows without the last, if that is cut short.
 func (x *Index) wholeRows(rows []byte) (n int) {
-	for in, r := codec.NewReader(rows), new(Row); in.Err() == nil; {
-		n = len(rows) - in.Len()
-		in.Varint()
-		x.readRow(in, rows, r)
+	for r := new(Row); ; n = r.end {
+		if x.findRow(rows, r); r.end > len(rows) {
+			return n
+		}
 	}
-	return n
 }

@@ -18,7 +18,7 @@ func countParts(t *testing.T, f File, table Table) (spans uint64, largest int) {
 	t.Helper()
 	x, err := f.index()
 	if err == nil {
-		err = f.parts(x, table, "shop")(func(rows []byte) error {
+		err = partsOf(t, f, table, "shop")(func(rows []byte) error {
 			largest = max(largest, len(rows))
 			return x.Scan(rows, new(Row), func(time.Time) bool { return true }, func(r *Row) { spans += r.Value(false).Count })
 		})
@@ -95,10 +95,7 @@ func TestALargeFrameIsReadInParts(t *testing.T) {
 	w := newWriter(start)
 	w.rowsOf("shop")[Operations] = rows
 	file := w.finish()
-	rolled, err := RollUp([]Source{{File: file, Keep: func(time.Time) bool { return true }}}, start)
-	if err != nil {
-		t.Fatal(err)
-	}
+	rolled := compacted(t, time.Hour, sourceOf(t, file, everyWindow))
 	half, err := From(file, start.Add(time.Minute))
 	if err != nil {
 		t.Fatal(err)

@@ -1,7 +1,6 @@
 package sums
 
 import (
-	"encoding/binary"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -30,14 +29,14 @@ type profileAccumulator struct {
 // Add adds a profile, and does not change it.
 func (sum ProfileSum) Add(p Profile) {
 	key, from, to := profileKey{p.Service, p.Type, p.Version}, p.From.UnixMilli(), p.To.UnixMilli()
-	pile := sum[key]
-	if pile == nil {
-		pile = &profileAccumulator{stacks.NewMerger(), from, to}
-		sum[key] = pile
+	accumulator := sum[key]
+	if accumulator == nil {
+		accumulator = &profileAccumulator{stacks.NewMerger(), from, to}
+		sum[key] = accumulator
 	}
-	pile.Add(p.Service, p.Series)
-	pile.from = min(pile.from, from)
-	pile.to = max(pile.to, to)
+	accumulator.Add(p.Service, p.Series)
+	accumulator.from = min(accumulator.from, from)
+	accumulator.to = max(accumulator.to, to)
 }
 
 // AddModel adds a model's profiles of a service, or of all if that is empty, in the windows that are to be kept.
@@ -63,62 +62,18 @@ func (sum ProfileSum) AddRows(service string, rows []byte, dropped span.Dropped)
 
 // Bytes is about the memory that the sum takes.
 func (sum ProfileSum) Bytes() (n int64) {
-	for _, pile := range sum {
-		n += pile.Bytes()
+	for _, accumulator := range sum {
+		n += accumulator.Bytes()
 	}
 	return n
 }
 
 // Finish returns a few profiles that add up to all that was added.
 func (sum ProfileSum) Finish() (all []Profile) {
-	for _, pile := range sum {
-		pile.Sums(func(service string, s *stacks.Series) {
-			all = append(all, Profile{service, time.UnixMilli(pile.from).UTC(), time.UnixMilli(pile.to).UTC(), s})
+	for _, accumulator := range sum {
+		accumulator.Sums(func(service string, s *stacks.Series) {
+			all = append(all, Profile{service, time.UnixMilli(accumulator.from).UTC(), time.UnixMilli(accumulator.to).UTC(), s})
 		})
 	}
 	return all
-}
-
-// RollUpProfiles is RollUp for the table Profiles alone. A source is a model, or an earlier roll-up of profiles.
-func RollUpProfiles(sources []Source, start time.Time) (File, error) {
-	adders := map[string][]func(ProfileSum) error{} // by service
-	for _, s := range sources {
-		if err := s.profiles(func(service string, add func(ProfileSum) error) { adders[service] = append(adders[service], add) }); err != nil {
-			return File{}, err
-		}
-	}
-	w := newWriter(start)
-	for service, adders := range adders {
-		sum := ProfileSum{}
-		for _, add := range adders {
-			if err := add(sum); err != nil {
-				return File{}, err
-			}
-		}
-		for _, p := range sum.Finish() {
-			rows := &w.rowsOf(service)[Profiles]
-			*rows = stacks.AppendSeries(binary.AppendVarint(binary.AppendVarint(*rows, p.From.UnixMilli()), p.To.UnixMilli()), p.Series)
-		}
-	}
-	return w.finish(), nil
-}
-
-// profiles calls found once for each service that the source has profiles of.
-func (s Source) profiles(found func(service string, add func(ProfileSum) error)) error {
-	if s.Model != nil {
-		seen := map[string]bool{}
-		return s.Model.ProfileTotals("", func(service string, window time.Time, _ *stacks.Series) {
-			if s.Keep(window) && !seen[service] {
-				seen[service] = true
-				found(service, func(sum ProfileSum) error { return sum.AddModel(s.Model, service, s.Keep) })
-			}
-		})
-	}
-	x, err := s.index()
-	for i := 0; err == nil && i < x.Len(); i++ {
-		var rows []byte
-		rows, err = Unpack(s.Data[x.Offset(Profiles, i):x.Offset(Profiles, i+1)])
-		found(x.Service(i), func(sum ProfileSum) error { return sum.AddRows(x.Service(i), rows, nil) })
-	}
-	return err
 }

@@ -139,7 +139,7 @@ func (g *graph) droppedConsumers(row *span.Row) bool {
 // receiptRows returns the rows of Deployments about the receipts of the service at hand.
 func (g *graph) receiptRows() []Key {
 	follows := func(r Receipt, row *span.Row) {
-		// A roll-up gives both one time, so a tie may be either.
+		// A block of history gives both one time, so a tie may be either.
 		if waiting := g.lastReceipt(hasReceipt, r, row); !waiting.IsZero() && !waiting.Before(g.lastReceipt(consumersFollow, r, row)) {
 			k := receiptKey(consumersFollow, r, row)
 			k.Dimensions = k.Dimensions.With(byTime, g.start.UTC().Format(time.RFC3339Nano))

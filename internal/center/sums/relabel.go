@@ -14,6 +14,9 @@ func (s *settling) relabel(f *fragment) {
 		return
 	}
 	above, sure := s.above(f, f.parent)
+	if above.Missing {
+		s.countLooseCalls(f)
+	}
 	for _, e := range append(f.exposed, f.top) {
 		label := f.labelOf(e, f.parent, above)
 		if label == call.FromOwn && !f.parent.exact.counted { // which does not say what it names
@@ -33,6 +36,15 @@ func (s *settling) relabel(f *fragment) {
 		}
 		if !agreed && label&^call.FromOwn != 0 {
 			s.correct(correction{what: labelUnsure, span: e, other: f.parent, label: label})
+		}
+	}
+}
+
+// countLooseCalls counts the first calls of a fragment whose ancestors end in a missing parent.
+func (s *settling) countLooseCalls(f *fragment) {
+	for _, e := range append(f.exposed, f.top) {
+		if e.Span.Own.Sends() {
+			s.correct(correction{what: loose, span: e})
 		}
 	}
 }
@@ -81,6 +93,11 @@ func (j *Joins) addExact(c correction, undo Marks) {
 		}
 	}
 	switch {
+	case c.what == loose && !e.exact.counted: // it came before any region only counted
+	case c.what == loose && e.Span.Kind.Calls():
+		j.exact.add(LooseSent, edge{e.window, e.node, e.exact.named, "", undo}, &Value{Count: 1})
+	case c.what == loose:
+		j.exact.add(LooseServed, edge{e.window, unseen, e.node, "", undo}, &Value{Count: 1})
 	case c.what == timed, c.what == closed && c.other != nil && e.target.name == "":
 		counted(undo)
 	case c.what == closed && c.other == nil && e.target.name != "":

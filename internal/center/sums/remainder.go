@@ -24,28 +24,22 @@ func (r *Remainder) Add(s Source) error { return r.add(s, 0) }
 func (r *Remainder) Subtract(s Source) error { return r.add(s, Withdrawn) }
 
 func (r *Remainder) add(s Source, undo Marks) error {
-	x, err := s.index()
-	if err != nil {
-		return err
-	}
-	row := new(Row)
 	for t := range tables {
-		if slices.Contains([]Table{Profiles, Timeline, Suspects}, t) || t == Deployments && undo != 0 { // those hold no changes
+		if slices.Contains([]Table{Profiles, Timeline, Suspects, Values}, t) || t.isCopy() || t == Deployments && undo != 0 { // those hold no changes
 			continue
 		}
-		for i := 0; i < x.Len() && err == nil; i++ {
-			service := x.Service(i)
-			add := func(row *Row) {
-				k, v := row.Key().with(x.impliedIn(t)), row.Value(true)
-				if k.Marks ^= undo; undo == 0 || v.Count+v.Errors > 0 && service != WithoutExactCounts { // flags are not taken back
-					r.w.add(t, service, row.Window, k, v)
-					r.windows[row.Window.UnixMilli()] = row.Window
-				}
+		err := s.each(t, func(service string, row *Row) {
+			k, v := row.Key().with(s.impliedIn(t)), row.Value(true)
+			if k.Marks ^= undo; undo == 0 || v.Count+v.Errors > 0 && service != WithoutExactCounts { // flags are not taken back
+				r.w.add(t, service, row.Window, k, v)
+				r.windows[row.Window.UnixMilli()] = row.Window
 			}
-			err = s.parts(x, t, service)(func(rows []byte) error { return x.Scan(rows, row, s.Keep, add) })
+		})
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // Finish returns the remainder as a file of joins, and its windows in order.

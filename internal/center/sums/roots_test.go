@@ -37,9 +37,9 @@ func TestRootsHaveRowsOfTheirOwn(t *testing.T) {
 		}
 		x, _ := file.index()
 		shop, _ := x.Find("shop")
-		for _, table := range []Table{Operations, Rows} {
+		for _, table := range []Table{Totals, Operations, Rows} {
 			var got []string
-			rows, _ := Unpack(file.Data[x.Offset(table, shop):x.Offset(table, shop+1)])
+			rows, _ := x.Unpack(table, file.Data[x.Offset(table, shop):x.Offset(table, shop+1)])
 			err := x.Scan(rows, new(Row), func(time.Time) bool { return true }, func(r *Row) {
 				v := r.Value(true)
 				ms := func(q float64) int64 { return (v.Durations.Quantile(q) + 5e6) / 1e7 * 10 }

@@ -39,6 +39,7 @@ const (
 	misplaced                  // it shares its id with a span of another piece, without which spans were linked wrongly
 	relabelled                 // it has another label in the exact counts; see relabel.go
 	labelUnsure                // that label may be wrong
+	loose                      // it is a request or a call that may be nested in a span which no join has found
 )
 
 // groupID is a model.Boundary's Group in its model.
@@ -129,6 +130,7 @@ func settle(ends []*end) map[correction]bool {
 		} else if f.top != nil && f.top.Role == model.Top {
 			s.correct(correction{what: orphan, span: f.top})
 			s.nest(f)
+			s.countLooseCalls(f)
 			s.flagUnderFlat(f)
 		}
 	}

@@ -118,10 +118,9 @@ func WithoutSystem(name string) string {
 }
 
 // MayShowAs reports whether Apart may give some calls of a block a name that passes a test.
-func (k *Known) MayShowAs(name string, takes func(string) bool) bool {
-	shared := k.sharedStores()
+func (n *Names) MayShowAs(name string, takes func(string) bool) bool {
 	for _, kind := range usesStore {
-		for system := range shared[store{name, kind}] {
+		for system := range n.shared[store{name, kind}] {
 			if takes(withSystem(name, system)) {
 				return true
 			}
@@ -131,12 +130,12 @@ func (k *Known) MayShowAs(name string, takes func(string) bool) bool {
 }
 
 // Apart returns a block of Calls or Callers in which each store whose name another system shares has its system in its name. Some rows may move to a block of that name.
-func (k *Known) Apart(x *Index, t Table, b Block) ([]Block, error) {
-	blocks, shared := []Block{{Service: b.Service}}, k.sharedStores()
-	if len(shared) == 0 || x.old {
+func (n *Names) Apart(x *Index, t Table, b Block) ([]Block, error) {
+	if len(n.shared) == 0 || x.old {
 		return []Block{b}, nil
 	}
-	err := x.Scan(b.Rows, new(Row), func(time.Time) bool { return true }, func(r *Row) {
+	blocks, shared := []Block{{Service: b.Service}}, n.shared
+	err := x.Scan(b.Rows, new(Row), everyWindow, func(r *Row) {
 		key, service := r.Key(), b.Service
 		name, kind, end := &key.Name, key.Kind, AtCallee
 		if kind == FromTopic {

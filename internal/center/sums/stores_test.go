@@ -25,7 +25,7 @@ func TestASharedNamesHistoryStaysApartAfterOneSystemHasGone(t *testing.T) {
 	for after, want := range map[time.Duration]string{0: "orders (rabbitmq)", 24 * time.Hour: "orders (rabbitmq)", 48 * time.Hour: "orders"} {
 		x, got := &Index{base: start}, ""
 		row := appendRow(nil, after, Key{Name: "orders", Kind: ToTopic, Dimensions: Dimensions("").With(AtCallee+bySystem, "rabbitmq")}, &Value{Count: 1})
-		blocks, err := known.Apart(x, Calls, Block{"shop", row})
+		blocks, err := known.Names().Apart(x, Calls, Block{"shop", row})
 		if err == nil {
 			err = x.Scan(blocks[0].Rows, new(Row), func(time.Time) bool { return true }, func(r *Row) { got = string(r.Name) })
 		}

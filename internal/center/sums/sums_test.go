@@ -26,17 +26,14 @@ func example() File {
 	return w.finish()
 }
 
-func TestRollUpAddsTheWindowsThatAreKept(t *testing.T) {
-	file, err := RollUp([]Source{{File: example(), Keep: start.Equal}, {File: example(), Keep: func(time.Time) bool { return true }}}, start)
-	if err != nil {
-		t.Fatal(err)
-	}
+func TestABlockAddsTheWindowsThatAreKept(t *testing.T) {
+	file := compacted(t, time.Hour, sourceOf(t, example(), start.Equal), sourceOf(t, example(), everyWindow))
 	x, err := file.index()
 	if err != nil {
 		t.Fatal(err)
 	}
 	i, _ := x.Find("a")
-	rows, err := Unpack(file.Data[x.Offset(Operations, i):x.Offset(Operations, i+1)])
+	rows, err := x.Unpack(Operations, file.Data[x.Offset(Operations, i):x.Offset(Operations, i+1)])
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,12 +50,17 @@ func TestRollUpAddsTheWindowsThatAreKept(t *testing.T) {
 }
 
 func FuzzFile(f *testing.F) {
-	file := example()
-	index, _ := format.Unwrap(file.Data[:file.IndexBytes])
-	f.Add(index, file.Data[file.IndexBytes:])
+	for _, file := range []File{example(), compacted(f, 1, sourceOf(f, randomFile(1, 6), everyWindow))} {
+		index, _ := format.Unwrap(file.Data[:file.IndexBytes])
+		f.Add(index, file.Data[file.IndexBytes:])
+	}
 	f.Fuzz(func(t *testing.T, index, blocks []byte) {
 		index = format.Wrap(nil, index)
-		rolled, err := RollUp([]Source{{File: File{Data: append(index, blocks...), IndexBytes: len(index)}, Keep: start.Equal}}, start)
+		source, err := File{Data: append(index, blocks...), IndexBytes: len(index)}.Source(start.Equal)
+		var rolled File
+		if source.ByStep = true; err == nil {
+			rolled, err = compact(1, source)
+		}
 		if err != nil {
 			return
 		}
@@ -85,7 +87,7 @@ func FuzzEnds(f *testing.F) {
 			Keep:    start.Equal,
 			Open:    func() (Boundaries, error) { return cutsOf(callees, callers) },
 			Claimed: func(cs *Claims) error { return cs.Found(slices.Repeat([]model.Boundary{caller}, len(cs.List)), nil) },
-		}}, 0)
+		}}, nil, 0)
 		if err != nil {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/call"
 )
 
 // doubt returns a value that adds only a flag to a side's row.
@@ -49,6 +50,9 @@ func (s *settling) flagUnderFlat(f *fragment) {
 func (s *settling) doubtNesting(f *fragment, request, highest *end) {
 	if highest.key != noKey {
 		s.correct(correction{what: exposed, span: request})
+		if request != highest || request.pieceLabel()&call.FromUnseen == 0 { // or else its model has counted it so
+			s.correct(correction{what: loose, span: request})
+		}
 	}
 	if own, _ := s.flatParent(highest); highest != f.top && (own || highest.key == noKey) { // flagUnderFlat has those of its own fragment
 		s.correct(correction{what: unsure, span: request})

@@ -48,7 +48,7 @@ func (d Drops) hideInCall(k Key, dimension string, window time.Time) bool {
 	if own, ok := strings.CutPrefix(dimension, AtCaller); ok {
 		return dimension != CallerRegion && hadIt(d.others[k.Dimensions.Value(CallerRegion)], own, at)
 	}
-	if own, ok := strings.CutPrefix(dimension, AtCallee); ok && (k.Marks&(Open|CallerSide) != 0 || k.Status == Sent || k.Status == Counted) && k.Dimensions.Value(dimension) != k.Dimensions.Value(AtCaller+own) {
+	if own, ok := strings.CutPrefix(dimension, AtCallee); ok && (k.Marks&(Open|CallerSide) != 0 || k.Status == Sent || k.Status == Counted || k.Status == LooseSent) && k.Dimensions.Value(dimension) != k.Dimensions.Value(AtCaller+own) {
 		if hadIt(d.Own, own, at) {
 			return true
 		}
@@ -64,11 +64,13 @@ func (d Drops) hideInCall(k Key, dimension string, window time.Time) bool {
 // Without returns a block as a query may see it, when its region has dropped some keys since it was stored.
 // A row loses each dimension that may come from such a key, and is marked Unknown. Its spans still count.
 // A peer that such a dimension names becomes OtherPeers or OtherTopics, so rows may move to a block of that name.
+// A row of a block of history is dated at the start of its step, so all of a step is hidden if any of its windows is.
 func (x *Index) Without(t Table, b Block, d Drops) ([]Block, error) {
 	var hidden []string // in the window at hand
 	var window time.Time
+	keys := d.Own.Keys()
 	blocks := []Block{{Service: b.Service}, {Service: OtherPeers}, {Service: OtherTopics}}
-	err := x.Scan(b.Rows, new(Row), func(time.Time) bool { return true }, func(r *Row) {
+	err := x.Scan(b.Rows, new(Row), everyWindow, func(r *Row) {
 		if !r.Window.Equal(window) {
 			window, hidden = r.Window, x.hidden(d.Own, r.Window)
 		}
@@ -79,7 +81,10 @@ func (x *Index) Without(t Table, b Block, d Drops) ([]Block, error) {
 			}
 		}
 		whole := r.Key()
-		k, service := whole.without(t, b.Service, hidden, func(dimension string) bool { return d.hideInCall(whole, dimension, window) })
+		if t == Values {
+			whole.Name = valueWithout(whole.Name, keys)
+		}
+		k, service := whole.without(t, b.Service, func(dimension string) bool { return slices.Contains(hidden, dimension) }, func(dimension string) bool { return d.hideInCall(whole, dimension, window) })
 		to := &blocks[slices.IndexFunc(blocks, func(b Block) bool { return b.Service == service })].Rows
 		*to = x.appendRow(*to, r, k)
 	})
@@ -97,7 +102,7 @@ func (x *Index) MayShow(t Table, d Drops) bool {
 	case t == Rows || t == Brief || t == Calls || t == Callers:
 		return len(x.hidden(d.Own, x.base.Add(-oldestRow))) > 0
 	}
-	return t == Suspects
+	return t == Suspects || t == Values
 }
 
 // hidden returns those of the file's dimensions that rows of some time must not show.
@@ -111,8 +116,7 @@ var namedBy = map[span.Kind][]string{
 }
 
 // without returns a row's key without some dimensions, and the name to file it under in place of service.
-func (k Key) without(t Table, service string, hidden []string, hiddenInCall func(string) bool) (Key, string) {
-	isHidden := func(dimension string) bool { return slices.Contains(hidden, dimension) }
+func (k Key) without(t Table, service string, isHidden, hiddenInCall func(dimension string) bool) (Key, string) {
 	if (t == Calls || t == Callers) && slices.ContainsFunc(namedBy[k.Kind], isHidden) {
 		peer := &k.Name
 		if (k.Kind == FromTopic) == (t == Calls) {

@@ -9,6 +9,7 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"time"
 
@@ -18,7 +19,9 @@ import (
 	"tracefold/internal/center/analysis"
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/costs"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/recent"
 )
 
 //go:embed dist
@@ -29,7 +32,7 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 	"base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 
 // pages are one level deep, so that their relative links also work behind a proxy's prefix.
-var pages = []string{"{$}", "service", "trees", "attributes", "values", "traces", "search", "trace", "profile"}
+var pages = []string{"{$}", "service", "trees", "attributes", "values", "traces", "search", "trace", "profile", "costs"}
 
 // server answers the pages' routes for traces.
 type server struct {
@@ -37,8 +40,11 @@ type server struct {
 	archive *archive.Archive
 }
 
-// Mount adds the pages and their routes to mux.
-func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
+// Mount is MountLive for a center without live counts.
+func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) { MountLive(mux, e, a, nil) }
+
+// MountLive adds the pages and their routes to mux.
+func MountLive(mux *http.ServeMux, e *query.Engine, a *archive.Archive, live *recent.Store) {
 	handle := func(path string, h http.Handler) { mux.Handle("GET /"+path, gzhttp.GzipHandler(h)) }
 	for _, page := range pages {
 		handle(page, file("index.html"))
@@ -51,6 +57,8 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	routes := figures.PageRoutes()
 	routes["traces"], routes["real"], routes["trace"] = figures.PageRoute(s.traces), figures.PageRoute(s.realTraces), figures.PageRoute(s.trace)
 	routes["edges"] = figures.PageRoute(api.EdgesOf(e))
+	routes["model_costs"], routes["intake_costs"] = figures.PageRoute(costs.InModels(e)), figures.PageRoute(costs.AtIntake(a))
+	maps.Copy(routes, figures.LiveRoutes(live))
 	for name, route := range routes {
 		handle("ui/api/"+name, api.Answering(e, route.Taking(parametersOf(name)...)))
 	}

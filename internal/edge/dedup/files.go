@@ -16,7 +16,7 @@ type file struct {
 	broken   error
 	profiles list // File.Profiles
 	read     ReadFunc
-	traces   traceFilters // until the commit after its own
+	traces   traceFilters // see keepTraces
 	merged   groupSet     // those that are in a mergedRun
 	sparse   bool         // its look-ups are too far apart to need the neighbours of a block
 	wide     bool         // see isWide
@@ -35,7 +35,7 @@ func (x *Index) SetFiles(next int64, files []File) {
 	for _, f := range x.files {
 		known[f.Name] = f
 	}
-	x.files, x.legacy, x.missing, x.tracesBytes = nil, nil, nil, 0
+	x.files, x.legacy, x.missing = nil, nil, nil
 	clear(x.holders[:])
 	x.filters.prune()
 	for _, loc := range files {
@@ -44,8 +44,6 @@ func (x *Index) SetFiles(next int64, files []File) {
 			if f = (&file{read: x.read, wide: loc.isWide()}); loc.Own != nil && committed[*loc.Own] != nil {
 				f.dir, f.traces = committed[*loc.Own].dir, committed[*loc.Own].traces
 			}
-		} else if len(committed) > 0 {
-			f.traces = traceFilters{}
 		}
 		if len(f.Profiles) != len(loc.Profiles) {
 			f.profiles = loc.profiles()
@@ -58,7 +56,6 @@ func (x *Index) SetFiles(next int64, files []File) {
 		if f.File, f.used, f.broken = loc, false, nil; needed {
 			x.open(f)
 		}
-		x.tracesBytes += f.traces.bytes()
 		if x.files = append(x.files, f); f.Legacy() {
 			x.legacy = append(x.legacy, f)
 		}
@@ -70,6 +67,19 @@ func (x *Index) SetFiles(next int64, files []File) {
 		x.dropMerged(Group(g), (*mergedRun).stale)
 	}
 	x.mergesWait = false
+	x.keepTraces()
+}
+
+// keepTraces leaves their filters of traces to the newest file, and to as many more as take half of what the blocks' filters may.
+// What senders queued in a flood comes minutes late, and to look for each of its spans in those files took a third of a core.
+func (x *Index) keepTraces() {
+	x.tracesBytes = 0
+	for _, f := range slices.Backward(x.files) {
+		if x.tracesBytes > 0 && x.tracesBytes+f.traces.bytes() > x.filters.most/2 {
+			f.traces = traceFilters{}
+		}
+		x.tracesBytes += f.traces.bytes()
+	}
 }
 
 // Missing returns the files that cannot be read for now. The caller must not change the list.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 )
 
 // Traces come once, again in the same or a later window, and with duplicates of their own.
@@ -39,6 +40,33 @@ func TestTracesAgreeWithMap(t *testing.T) {
 		}
 		if files = append(files, d.save(x.Seal(w))); w%2 == 1 {
 			x.SetFiles(w+1, files)
+		}
+	}
+}
+
+// D14+: senders that retry bring new traces for the times of windows that were committed minutes ago.
+func TestLateTracesReadNoFileThatTheIndexMadeWhileItsFiltersFit(t *testing.T) {
+	for allowed, read := range map[int64]bool{64 << 20: false, 700 << 10: true} {
+		rng, d, reads := rand.New(rand.NewPCG(5, 6)), disk{}, 0
+		x := NewIndex(func(name string, offset int64, size int) ([]byte, error) {
+			reads++
+			return d.read(name, offset, size)
+		})
+		x.Allow(allowed)
+		var files []File
+		for w := range int64(6) {
+			for range 5000 {
+				x.AddTrace(rng.Uint64(), []Key{key(Tick(w), rng.Uint64())}, true, 0, make([]Verdict, 1))
+			}
+			files = append(files, d.save(x.Seal(w)))
+			files[w].Own, files[w].Until = &w, time.Hour
+			x.SetFiles(w+1, files)
+		}
+		for range 20 {
+			x.AddTrace(rng.Uint64(), []Key{key(0, rng.Uint64())}, true, 0, make([]Verdict, 1))
+		}
+		if reads > 0 != read {
+			t.Errorf("with %d bytes allowed, there were %d reads", allowed, reads)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (s *Server) openGRPC(in *unary.Call) (unary.Handler, *unary.Failure) {
 		defer c.release()
 		read := func() error { return c.readMessage(in) }
 		ticket := Ticket{From: in.From, Profiles: in.Method == pushMethod || in.Method == profilesMethod}
-		return failure(s.take(in.Context, c, body{ticket, in.Encoding, read, in.CutOff}, decode), in.From)
+		return failure(s.take(in.Context, c, body{ticket: ticket, encoding: in.Encoding, read: read, peek: in.Peek, cutOff: in.CutOff}, decode), in.From)
 	}, nil
 }
 

@@ -109,6 +109,7 @@ func (s *Server) takeHTTP(w http.ResponseWriter, r *http.Request, choose func(*h
 	err = s.take(r.Context(), c, body{
 		ticket:   Ticket{From: r.RemoteAddr, Profiles: r.URL.Path != tracesPath},
 		encoding: r.Header.Get("Content-Encoding"),
+		json:     mediaType(r) == typeJSON,
 		read:     func() error { return c.readAll(r.Body, r.ContentLength) },
 		cutOff:   func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) },
 	}, decode)

@@ -49,7 +49,7 @@ type Sink interface {
 type Ticket struct {
 	From     string // the sender's host and port
 	Profiles bool
-	// Content's Hash reads the request, and returns a hash of its bytes, which is the same at each try. It is 0 if they cannot be read. Only Admit may call it.
+	// Content's Hash returns a hash of the request's bytes, or of its first ones, which is the same at each try. It is 0 if they cannot be read. Only Admit may call it.
 	Content interface{ Hash() uint64 }
 
 	// For the Sink's own use.
@@ -73,6 +73,10 @@ type Config struct {
 	// OnBusy, if set, is called for each request that is pushed back for lack of
 	// memory. The Sink does not see those.
 	OnBusy func()
+	// Relay, if set, is asked for each request of spans. It returns nil if this node is to take it.
+	Relay func() Relay
+	// Slim, if set, reports whether only the totals of profiles are to be stored.
+	Slim func() bool
 	// Sampled, if set, chooses the traces that OnStored may extract.
 	Sampled func(span.TraceID) bool
 	// OnStored, if set, sees each request of spans after Append has succeeded and
@@ -116,7 +120,8 @@ type call struct {
 	wire     []byte // the body as it came, or as plain protobuf if it was JSON or had to be changed
 	sent     int    // its size as it came
 	*dropping
-	ignored int // profiles of other things than CPU
+	slim    bool // see Config
+	ignored int  // profiles of other things than CPU
 
 	unread  body  // zero once it is read
 	readErr error // of that
@@ -124,6 +129,13 @@ type call struct {
 
 // Hash implements Ticket.Content.
 func (c *call) Hash() uint64 {
+	if in := c.unread; in.peek != nil {
+		var head []byte
+		if err := c.whileReading(func() (err error) { head, err = in.peek(); return err }, in.cutOff); err != nil {
+			return 0
+		}
+		return xxh3.Hash(head)
+	}
 	if c.readBody() != nil {
 		return 0
 	}
@@ -150,7 +162,7 @@ func (s *Server) allowed(authorization string, state *tls.ConnectionState) error
 
 // open starts a request that holds so many bytes before it has a body. Unless it fails, the call must be released.
 func (s *Server) open(bytes int) (*call, error) {
-	c := &call{lease: lease{budget: s.budget}, dropping: s.dropping.Load()}
+	c := &call{lease: lease{budget: s.budget}, dropping: s.dropping.Load(), slim: s.cfg.Slim != nil && s.cfg.Slim()}
 	return c, s.noteBusy(c.charge(bytes))
 }
 
@@ -167,6 +179,10 @@ type body struct {
 	encoding string
 	read     func() error // into memory of the call's
 	cutOff   func()       // makes read fail at once
+	// peek, if set, returns its length and first bytes. It is for a protocol whose sender keeps the rest until it is read.
+	peek    func() ([]byte, error)
+	json    bool
+	relayed bool // by another node
 }
 
 // take runs one request from admission to storage. A panic ends only that request.
@@ -184,10 +200,15 @@ func (s *Server) take(ctx context.Context, c *call, in body, decode decoder) (er
 	if c.ticket = in.ticket; c.ticket.Profiles {
 		q = s.profiles
 	}
+	c.unread, c.ticket.Content = in, c
+	if s.cfg.Relay != nil && !c.ticket.Profiles && !in.relayed {
+		if answered, err := c.relay(ctx, s.cfg.Relay(), in.json); answered {
+			return s.noteBusy(err)
+		}
+	}
 	if q.tooLong() {
 		return s.noteBusy(errBusy)
 	}
-	c.unread, c.ticket.Content = in, c
 	if err := s.sink.Admit(&c.ticket); err != nil {
 		return err
 	}

@@ -108,6 +108,7 @@ func (g *gathered) add(u upload) error {
 	}
 	u.meta.Spent, g.spent.Stopped = &g.spent, g.turn.abandoned
 	meta := u.meta.Without(g.dropKeys)
+	meta.TotalsOnly = g.slim
 	c, err := u.compact(data, meta)
 	switch {
 	case err != nil && g.turn.abandoned() != nil:
@@ -126,7 +127,7 @@ func (g *gathered) add(u upload) error {
 	} else if end == 0 {
 		return errNoTime
 	}
-	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body, VersionLabels: uint8(meta.VersionLabel())}
+	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body, Sent: len(whole), VersionLabels: uint8(meta.VersionLabel())}
 	for _, scope := range u.scopes[1:] {
 		p.Former = append(p.Former, xxh3.HashSeed(data, scope))
 	}

@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
@@ -13,10 +14,19 @@ import (
 type worker struct {
 	node, session, addr string
 	cores               int
-	threads             int     // how many assignments it wants, as each runs on one core
-	busy                float64 // the part of their time that its shards need
-	restarts            int     // lately
+	threads             int           // how many assignments it wants, as each runs on one core
+	busy                float64       // the part of their time that its shards need
+	restarts            int           // lately
+	lag                 time.Duration // of its slowest shard, unless a replay made it
 }
+
+// In a region of more than wholeReplaysAbove nodes, a replay mostly waits for the many writers, whatever its share. To split
+// it would gain no time, and give the next restart two replays to cut short. See journal/commits-through-restarts.md.
+const wholeReplaysAbove = 48
+
+// A tenure has a fixed cost, which grows with the region. While at most sharedReplaysUpTo nodes are left, that is less than
+// what they save by all sharing a replay. See journal/a-death-at-full-load.md.
+const sharedReplaysUpTo = 7
 
 func members(s record.PartitionSet) (list []int) {
 	for p := range record.Partitions {
@@ -43,27 +53,39 @@ func issue(st *position.State, w worker, partitions []int) {
 // not empty, as new tenures. Other tenures stay. It reports whether st changed.
 func adopt(st *position.State, live func(session string) bool, workers []worker) bool {
 	var orphans, ends []int // by the tenure that they had, and where each tenure's end
-	owned := map[string]int{}
+	owned, tenures := map[string]int{}, map[string]int{}
 	if len(st.Assignments) == 0 {
 		orphans = members(record.AllPartitions())
 	}
 	st.Assignments = slices.DeleteFunc(slices.Clone(st.Assignments), func(t position.Assignment) bool {
 		if live(t.Session) {
 			owned[t.Session] += t.Partitions.Len()
+			tenures[t.Session]++
 			return false
 		}
 		orphans = append(orphans, members(t.Partitions)...)
 		ends = append(ends, len(orphans))
 		return true
 	})
-	// The commit waits for the longest replay. But each tenure learns all the dictionaries anew, so only two
+	// The commit waits for the longest replay. But each tenure learns all the dictionaries anew, so as a rule only two
 	// nodes replay for each that is gone: those with the fewest partitions, and the most time to spare.
+	// In a small region all do, unless some have no partitions, or have taken over others already.
 	n := len(orphans)
 	burden := func(w worker) float64 { return float64(owned[w.session]) * (w.busy + 0.1) / float64(w.threads) }
 	gone := float64(n*len(workers)) / record.Partitions
+	replays := int(2*gone + 0.75)
+	if len(workers) > wholeReplaysAbove {
+		replays = int(gone + 0.5)
+	} else if len(workers) <= sharedReplaysUpTo && !slices.ContainsFunc(workers, func(w worker) bool { return tenures[w.session] != w.threads }) {
+		replays = len(workers)
+	}
 	workers = steady(workers)
-	slices.SortStableFunc(workers, func(a, b worker) int { return cmp.Compare(burden(a), burden(b)) })
-	workers = workers[:min(max(int(2*gone+0.75), 1), len(workers))]
+	// In a large region, the dictionaries are most of a tenure's memory. So no node gets a third while another has fewer.
+	crowding := func(w worker) int { return max(tenures[w.session]/w.threads, 1) }
+	slices.SortStableFunc(workers, func(a, b worker) int {
+		return cmp.Or(cmp.Compare(crowding(a), crowding(b)), cmp.Compare(burden(a), burden(b)))
+	})
+	workers = workers[:min(max(replays, 1), len(workers))]
 	from := 0
 	for i, w := range workers {
 		to := n * (i + 1) / len(workers)
@@ -126,6 +148,31 @@ func replaceFailed(st *position.State, failed []shard.Failure) bool {
 		st.CountsOnly = &p
 	}
 	return replaced || ofDisks
+}
+
+// canStay reports whether some workers have taken over partitions, but few enough to keep them for a window. To even those out
+// would start most tenures again while the region makes up for a replay, and once more if the node that had them returns.
+func canStay(st *position.State, workers []worker) bool { return takenOverWithin(0.5, st, workers) }
+
+// canStayLong reports whether four or more workers have shared one node's partitions evenly, in a region of some size. To start
+// all tenures again would then cost each of them more than the death did, and only rid it of a small tenure.
+func canStayLong(st *position.State, workers []worker, size int) bool {
+	return len(workers) >= 4 && len(workers) == size-1 && takenOverWithin(0.1, st, workers)
+}
+
+// takenOverWithin reports whether workers have all partitions, in more tenures than they want, and each is within some part of an even share.
+func takenOverWithin(part float64, st *position.State, workers []worker) bool {
+	owned, lanes, all := map[string]int{}, 0, 0
+	for _, t := range st.Assignments {
+		owned[t.Session] += t.Partitions.Len()
+	}
+	for _, w := range workers {
+		lanes, all = lanes+w.threads, all+owned[w.session]
+	}
+	return all == record.Partitions && len(st.Assignments) > lanes && !slices.ContainsFunc(workers, func(w worker) bool {
+		load := float64(owned[w.session]*lanes) / float64(record.Partitions*w.threads) // 1 is an even share
+		return load < 1-part || load > 1+part
+	})
 }
 
 // balance gives each lane of workers one tenure, of sizes that differ by one at

@@ -111,14 +111,39 @@ func TestAnIdleNodeDoesNotReplayAlone(t *testing.T) {
 
 func TestTheFastestNodesReplay(t *testing.T) {
 	var workers []worker
-	for i, busy := range []float64{0.4, 0.7, 0.3, 0.6, 0.35, 0.5} {
+	for i, busy := range []float64{0.4, 0.7, 0.3, 0.6, 0.35, 0.5, 0.6, 0.7, 0.5} {
 		workers = append(workers, worker{session: fmt.Sprint(i), threads: 1, busy: busy})
 	}
 	var st position.State
 	adopt(&st, nil, workers)
-	adopt(&st, func(session string) bool { return session != "5" }, workers[:5])
-	if added := st.Assignments[5:]; len(added) != 2 || added[0].Session != "2" || added[1].Session != "4" {
+	adopt(&st, among(workers[:8]), workers[:8])
+	if added := st.Assignments[8:]; len(added) != 2 || added[0].Session != "2" || added[1].Session != "4" {
 		t.Errorf("%+v", added)
+	}
+}
+
+// D701: two of four replayed while the others waited, and two commits later all four started again.
+func TestInASmallRegionAllShareAReplayAndKeepIt(t *testing.T) {
+	for size := 3; size <= 12; size++ {
+		all, st := someWorkers(size), new(position.State)
+		adopt(st, nil, all)
+		balance(st, all)
+		left, small := all[1:], size <= sharedReplaysUpTo+1
+		adopt(st, among(left), left)
+		added := st.Assignments[len(left):]
+		if lasts := canStayLong(st, left, size); (len(added) == len(left)) != small || lasts != (small && size >= 5) {
+			t.Errorf("of %d nodes, %d replay, and that lasts: %v", size, len(added), lasts)
+		}
+		if slices.ContainsFunc(added, func(a position.Assignment) bool { return a.Partitions.Len() > record.Partitions/size/len(added)+1 }) {
+			t.Errorf("of %d nodes, some replay more than others: %+v", size, added)
+		}
+		if canStayLong(st, all, size) || canStayLong(st, all, size+1) {
+			t.Errorf("of %d nodes, the one that returns stays idle", size)
+		}
+		issued := st.Issued
+		if adopt(st, among(left[1:]), left[1:]); st.Issued > issued+3 {
+			t.Errorf("of %d nodes, %d replay after a second death", size, st.Issued-issued)
+		}
 	}
 }
 

@@ -2,8 +2,6 @@ package leader
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"slices"
 
 	"tracefold/internal/edge/position"
@@ -17,21 +15,13 @@ func standIn(st *position.State, snap *position.Snapshot, live func(session stri
 	st.Assignments = slices.Clone(st.Assignments)
 	for i, t := range st.Assignments {
 		switch stored, stands := snap.Checkpoint(t.ID) != nil, t.Session == position.FromCheckpoint; {
-		case stands && !stored: // it was issued anew, or its window is committed
+		case stands && !stored: // it was issued anew or given up, or its window is committed
 			st.Assignments[i].Session, changed = "", true
 		case !stands && stored && !live(t.Session):
 			st.Assignments[i].Session, changed = position.FromCheckpoint, true
 		}
 	}
 	return changed
-}
-
-// giveUpCheckpoints has live nodes replay the partitions for which checkpoints stand in.
-func (l *leader) giveUpCheckpoints(ctx context.Context, snap *position.Snapshot, cause error) error {
-	slog.Warn("The work of nodes that are gone will be done again", "error", cause)
-	st := *snap.State
-	reissue(&st, func(t position.Assignment) bool { return t.Session == position.FromCheckpoint })
-	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{st.Put()}))
 }
 
 // dropCheckpoints deletes those of committed windows, with their files. What fails is left for the next call.

@@ -48,7 +48,7 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 	c.seal = snap.Positions[slices.IndexFunc(snap.Positions, func(k *position.Position) bool { return schedule.Seals(k.Time, c.window) })]
 	c.replay = snap.Positions[done:]
 	c.state.Next, c.state.Replay, c.state.Sealed, c.state.Base = end, c.replay[0].Seq, c.seal.Seq, snap.Offsets(done)
-	c.state.Interrupted, c.state.NoRoom, c.state.UnblankedUntil = false, false, snap.UnblankedUntil()
+	c.state.NoRoom, c.state.UnblankedUntil = false, snap.UnblankedUntil()
 	if c.state.Terms = position.TermsAfter(c.state.Terms, snap.Positions[:done]); c.state.Replayed.Before <= end {
 		c.state.Replayed = position.Replayed{}
 	}
@@ -77,6 +77,19 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 		c.marks.Unread = time.Unix(0, unread)
 	}
 	return c
+}
+
+// assign sets the assignments that follow the commit. latest is the State that it replaces.
+// If that was interrupted and has needed a checkpoint, nodes keep dying, and the shards store their next window without waiting for another death.
+//
+// It evens the assignments out, unless a node may yet return and they can stay for one more window. It reports whether they have stayed.
+func (c *commit) assign(latest *position.State, workers []worker, mayReturn bool) (stayed bool) {
+	c.state.Assignments, c.state.Issued, c.state.OnlyOnce = latest.Assignments, latest.Issued, false
+	c.state.Interrupted = latest.Interrupted && latest.StandIns() > 0
+	if stayed = mayReturn && canStay(latest, workers); !stayed {
+		balance(&c.state, workers)
+	}
+	return stayed
 }
 
 // waits returns, for each piece of acknowledged data that the model lacks, the earliest time at which it can have
@@ -125,7 +138,7 @@ func (c *commit) counted(since int64) {
 func (c *commit) updateSkips() {
 	skips, offsets := map[segment.ID]position.UnreadRange{}, c.snap.Offsets(len(c.snap.Positions))
 	for id, skip := range c.snap.State.Skipped {
-		if to, ok := publishedAgain(c.snap, id, c.seal.Seq); !ok {
+		if by, to := publishedAgain(c.snap, id, c.seal.Seq); by == nil {
 			skips[id] = skip
 		} else if u, _ := unknownLength(c.seal, id); u.Lost && to < offsets[id] { // it is lost from there on, unless a holder returns
 			skips[id] = position.UnreadRange{From: to, Since: skip.Since}

@@ -65,8 +65,10 @@ type leader struct {
 
 	publishing, committing chore
 	first                  firstMerge
+	uneven                 bool        // the last commit left the assignments so, in case a node returns
 	tookOver               uint64      // the last cut for which takeOver is done
 	waitingSince           time.Time   // see awaitsAnswer
+	doubtsLogged           time.Time   // see logDoubts
 	found                  atomic.Bool // takeOver has work to do
 	term                   int64       // see cut.Cut
 	quarantined            atomic.Bool // see roster.quarantine
@@ -113,6 +115,7 @@ func (l *leader) run(ctx context.Context, tasks *sync.WaitGroup) {
 	l.roster.refresh()
 	tasks.Go(func() { l.commitWindows(ctx) })
 	tasks.Go(func() { l.searchRemains(ctx) })
+	tasks.Go(func() { l.spareSlowNodes(ctx) })
 	tasks.Go(func() {
 		for wait := time.Duration(0); clock.Sleep(ctx, wait) && l.Spool.StoreInline(ctx) != nil; {
 			wait = position.Every
@@ -139,6 +142,7 @@ func (l *leader) makePositions(ctx context.Context) {
 		}
 		cancel()
 		l.publishing.end()
+		l.logDoubts(obs)
 		if next.phase != s.phase && next.phase != publishing && !errors.Is(act.why, errOutdated) && ctx.Err() == nil {
 			slog.Info("The leader is "+string(next.phase), "error", act.why)
 		}

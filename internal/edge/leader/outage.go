@@ -54,7 +54,8 @@ func (l *leader) commitIdle(ctx context.Context, snap *position.Snapshot, window
 		return err
 	}
 	st := *snap.State
-	st.Next, st.CountsOnly, st.Interrupted, st.NoRoom = l.Schedule.End(windows[len(windows)-1]), nil, false, false
+	st.Next, st.CountsOnly, st.NoRoom = l.Schedule.End(windows[len(windows)-1]), nil, false
+	st.Interrupted, st.OnlyOnce = false, false
 	if snap.Positions[0].Seq == 1 {
 		chain, err := l.Spool.Chain(ctx)
 		if err != nil {

@@ -7,14 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/edge/pace"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/store"
 )
-
-// A cut takes skipped segments again until againBytes of them are unread.
-// Many minutes of data can be skipped, and all at once they would stall the region.
-const againBytes = 32 << 20
 
 // nextPosition returns the cut that follows those observed, given what the voters' clocks say.
 func nextPosition(obs observation, now int64, steady time.Duration, refused int64) *position.Position {
@@ -34,7 +31,7 @@ func nextPosition(obs observation, now int64, steady time.Duration, refused int6
 	if refused > 0 {
 		c.Cause = obs.cause
 	}
-	c.Limit, c.Slow = nodeLimits(snap, obs.limits, obs.live)
+	pace.Next(c, snap, obs.paces, obs.live)
 	c.Ahead = time.Duration(c.Time - now)
 	stored := slices.Clone(obs.stored)
 	for _, p := range obs.kept {
@@ -51,7 +48,7 @@ func nextPosition(obs observation, now int64, steady time.Duration, refused int6
 	}
 
 	offsets := snap.Offsets(len(snap.Positions))
-	again := unreadAgain(snap, obs.lag)
+	again := unreadAgain(snap, obs.lag, len(obs.workers))
 	var dropped [][]string
 	for _, s := range obs.segments {
 		from := max(offsets[s.ID], s.Counted)
@@ -64,9 +61,9 @@ func nextPosition(obs observation, now int64, steady time.Duration, refused int6
 		if s.Lost { // cuts may have named more than is left
 			end = s.Length
 		}
-		if skip, ok := toPublishAgain(snap, s.ID); ok && skip.From < end && s.Readable >= end && again < againBytes {
+		if skip, ok := toPublishAgain(snap, s.ID); ok && skip.From < end && s.Readable >= end && again.hasRoom(s.Writer) {
 			r.From, r.To, r.Since, r.Again = skip.From, end, min(skip.Since, cmp.Or(r.Since, skip.Since)), true
-			again += r.To - r.From
+			again.add(r)
 		}
 		if r.To > r.From {
 			c.Ranges, dropped = append(c.Ranges, r), append(dropped, s.Dropped)
@@ -117,30 +114,19 @@ func recordEvidence(c, last *position.Position, stored []Uptime, steady time.Dur
 	}
 }
 
-// unreadAgain returns the bytes that were cut again, and that a shard with that lag has yet to come to.
-func unreadAgain(snap *position.Snapshot, lag time.Duration) (bytes int64) {
-	for _, c := range snap.Positions {
-		for _, r := range c.Ranges {
-			if r.Again && time.Duration(snap.Last().Time-c.Since) < lag {
-				bytes += r.To - r.From
-			}
-		}
-	}
-	return bytes
-}
-
 // toPublishAgain returns a segment's skip, unless a cut that no model has yet makes up for it.
 func toPublishAgain(snap *position.Snapshot, id segment.ID) (position.UnreadRange, bool) {
 	if snap.State == nil {
 		return position.UnreadRange{}, false
 	}
 	skip, ok := snap.State.Skipped[id]
-	_, done := publishedAgain(snap, id, math.MaxUint64)
-	return skip, ok && !done
+	by, _ := publishedAgain(snap, id, math.MaxUint64)
+	return skip, ok && by == nil
 }
 
-// publishedAgain reports whether a cut since the last model's seal, and up to a given one, has what is left of a segment's skipped part. It returns where that ends.
-func publishedAgain(snap *position.Snapshot, id segment.ID, upTo uint64) (to int64, ok bool) {
+// publishedAgain returns the cut since the last model's seal, and up to a given one, that has what is left of a segment's skipped part,
+// and where that part ends. It returns nil if there is none.
+func publishedAgain(snap *position.Snapshot, id segment.ID, upTo uint64) (by *position.Position, to int64) {
 	skip, skipped := snap.State.Skipped[id]
 	for _, c := range snap.Positions {
 		if !skipped || c.Seq <= snap.State.Sealed || c.Seq > upTo {
@@ -148,11 +134,11 @@ func publishedAgain(snap *position.Snapshot, id segment.ID, upTo uint64) (to int
 		}
 		for _, r := range c.Ranges {
 			if r.Again && r.Segment == id && r.From <= skip.From && r.Since != 0 && r.Since <= skip.Since {
-				return r.To, true
+				return c, r.To
 			}
 		}
 	}
-	return 0, false
+	return nil, 0
 }
 
 func unknownLength(c *position.Position, id segment.ID) (position.UnknownLength, bool) {

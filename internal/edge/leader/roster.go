@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/edge/pace"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/node/coord"
@@ -36,6 +37,7 @@ type Report struct {
 	Testimony
 	Heard       uint64        `json:"heard"` // the last cut that it knows of
 	Cores       int           `json:"cores"`
+	CPU         float64       `json:"cpu,omitempty"`   // the part of its cores that it used over the last window
 	Refused     int64         `json:"refused"`         // requests pushed back since it started
 	Unpublished int64         `json:"uncut"`           // the latest of those, which may be in no cut
 	Cause       string        `json:"cause,omitempty"` // of the last, unless that was its memory or its disk
@@ -44,6 +46,7 @@ type Report struct {
 	Room        int64         `json:"room"`           // the bytes that its disk takes before it pushes back
 	Disk        int64         `json:"disk"`           // those, and the bytes that it holds
 	Taken       int64         `json:"taken"`          // spans and profiles since it started, but for known resends
+	Surcharge   int64         `json:"surcharge"`      // since it started; see position.Position
 	// Center is the center's clock, if the node has just heard it.
 	Center int64 `json:"center,omitempty"`
 	// CenterSilent is how long ago that was.
@@ -73,7 +76,7 @@ type roster struct {
 	starts  map[string][]time.Time // by name: when its latest sessions were first seen
 	refused int64                  // requests, in this term
 	cause   string                 // of the last of those
-	taken   int64                  // spans and profiles, likewise
+	taken   intake                 // likewise
 	// patience is for the next Poll. Only poll uses it.
 	patience time.Duration
 	// sure is when any node last had an append that senders would have waited for, or else when the first poll was.
@@ -94,33 +97,36 @@ type node struct {
 
 // census sums up the nodes' reports. Clocks and ages are as of one moment.
 type census struct {
-	voted          []Testimony       // of the voters that answered
-	center         int64             // its clock, or 0
-	centerHeard    time.Time         // it has answered since then, if its clock is known
-	stored         []Uptime          // of all nodes
-	kept           []position.Period // likewise
-	unanswered     time.Duration     // for how long senders have been giving up, with no node quick enough for them
-	limits         map[string]int64  // by name, of the nodes that have set one
-	lag            time.Duration     // the longest
-	tail           time.Duration     // likewise
-	load           position.Load     // the highest
-	room           int64             // the least
-	lack           int64             // the most room that a node lacks, of a third of its disk
-	disk           int64             // the median
-	refused, taken int64             // in this term
-	cause          string            // of the last refusal
-	usable         []string          // the sessions that may keep their partitions
-	silent         int               // how many live nodes have long not answered
-	quarantined    bool              // the leader itself is set apart
-	workers        []worker
-	failed         []shard.Failure
+	voted       []Testimony       // of the voters that answered
+	center      int64             // its clock, or 0
+	centerHeard time.Time         // it has answered since then, if its clock is known
+	stored      []Uptime          // of all nodes
+	kept        []position.Period // likewise
+	unanswered  time.Duration     // for how long senders have been giving up, with no node quick enough for them
+	paces       []pace.Report     // of the nodes that have partitions
+	lag         time.Duration     // the longest
+	tail        time.Duration     // likewise
+	load        position.Load     // the highest
+	room        int64             // the least
+	lack        int64             // the most room that a node lacks, of a third of its disk
+	disk        int64             // the median
+	refused     int64             // in this term
+	taken       intake            // likewise
+	cause       string            // of the last refusal
+	usable      []string          // the sessions that may keep their partitions
+	silent      int               // how many live nodes have long not answered
+	quarantined bool              // the leader itself is set apart
+	workers     []worker
+	failed      []shard.Failure
+
+	spared map[string]time.Duration // by session: the lag of each spared node that is not among the workers
 }
 
 // poll asks every live node for its report, and sums them up as of a moment just past, at which last was the latest cut.
 func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	c := census{limits: map[string]int64{}, room: noLimit}
+	c := census{spared: map[string]time.Duration{}, room: noLimit}
 	question := Poll{Patience: r.patience}
 	r.patience = 0
 	var wg sync.WaitGroup
@@ -144,7 +150,8 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			before := r.refused
 			if n.answered {
 				r.refused += max(report.Refused-n.report.Refused, 0)
-				r.taken += max(report.Taken-n.report.Taken, 0)
+				r.taken.items += max(report.Taken-n.report.Taken, 0)
+				r.taken.surcharge += max(report.Surcharge-n.report.Surcharge, 0)
 			} else { // another leader has counted the rest
 				r.refused += report.Unpublished
 			}
@@ -200,10 +207,14 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 				c.lack = max(c.lack, n.report.Disk/3-n.report.Room)
 			}
 			c.failed = append(c.failed, n.report.Failed...)
-			if n.report.Limit > 0 {
-				c.limits[n.Name] = n.report.Limit
+			if n.Spared == "" || slices.ContainsFunc(c.workers, func(w worker) bool { return w.session == session }) {
+				c.lag, c.usable = max(c.lag, n.report.Lag), append(c.usable, session)
+				if n.report.Pace != (pace.Report{}) {
+					c.paces = append(c.paces, n.report.Pace.Of(n.Name))
+				}
+			} else {
+				c.spared[session] = n.report.Lag
 			}
-			c.lag, c.usable = max(c.lag, n.report.Lag), append(c.usable, session)
 		}
 	}
 	if slices.Sort(disks); len(disks) > 0 {
@@ -275,27 +286,38 @@ func (r *roster) quarantine() bool {
 	return r.nodes[self] != nil && r.nodes[self].quarantined()
 }
 
-// workers returns the nodes that can take new work, by name. Draining nodes
-// are among them only if there are no others.
+// workers returns the nodes that can take new work, by name. Nodes that are spared or have other duties
+// are among them only if all others are draining, and draining ones only if there are no others.
 func (r *roster) workers() []worker {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var ready, draining []worker
+	var ready, spared, draining []worker
 	for _, m := range r.cluster.Live() {
 		n := r.nodes[m.Session]
 		if n == nil || !n.answered || !n.usable() {
 			continue
 		}
-		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Threads, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0)}); m.Draining {
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Threads, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0), n.report.Pace.Lag}); m.Draining {
 			draining = append(draining, w)
+		} else if m.Spared != "" || r.hasOtherDuties(m) {
+			spared = append(spared, w)
 		} else {
 			ready = append(ready, w)
 		}
 	}
-	if len(ready) == 0 {
-		return draining
+	switch {
+	case len(ready) > 0:
+		return ready
+	case len(spared) > 0:
+		return spared
 	}
-	return ready
+	return draining
+}
+
+// hasOtherDuties reports whether a node is a voter or the leader of a large region. Either can take all of a small machine.
+// Its shard or its slot would then be the last to finish, and the whole region would wait for it.
+func (r *roster) hasOtherDuties(m coord.Member) bool {
+	return m.Dedicated || m.Name == r.cluster.Self().Name && r.cluster.Size() > coord.LargeGroup
 }
 
 // excludeStalled excludes the nodes that answer, but whose work is stuck, as on a hung disk.
@@ -348,3 +370,6 @@ func (r *roster) unanswered(at time.Time) (longest time.Duration) {
 	}
 	return max(min(longest, at.Sub(r.sure)), 0)
 }
+
+// intake adds up the nodes' Taken and Surcharge.
+type intake struct{ items, surcharge int64 }

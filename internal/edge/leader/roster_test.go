@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -65,4 +66,27 @@ func TestAnIdleRegionStillHasALoad(t *testing.T) {
 			t.Errorf("the load is %+v", got)
 		}
 	})
+}
+
+// D681: etcd's leader had no time for its shard and its slot, and 82 idle edges waited for it.
+func TestTheVotersAndTheLeaderOfALargeRegionGetNoWork(t *testing.T) {
+	const voters = 5
+	for size, want := range map[int]int{coord.LargeGroup: coord.LargeGroup, coord.LargeGroup + 1: coord.LargeGroup - voters} {
+		synctest.Test(t, func(t *testing.T) {
+			network, etcd := peer.NewMem(), coord.NewMem(size)
+			r := &roster{starts: map[string][]time.Time{}}
+			for i := range size {
+				name := fmt.Sprint(i)
+				r.peer, r.cluster = peer.New(network.Host(name), nil), etcd.Join(t.Context(), coord.Member{Name: name, Voter: i < voters})
+				ServeReports(r.peer, func(Poll) Report { return Report{} })
+				if err := r.peer.Start(t.Context(), name); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c := r.poll(t.Context(), time.Now(), 0)
+			if len(c.workers) != want || len(c.usable) != size {
+				t.Errorf("of %d nodes, %d get work, and %d keep what they have until the commit", size, len(c.workers), len(c.usable))
+			}
+		})
+	}
 }

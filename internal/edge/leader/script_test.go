@@ -27,6 +27,7 @@ type script struct {
 	noQuorum bool
 	noCommit bool
 	lag      time.Duration
+	others   int           // nodes with shards, beyond the first
 	slept    time.Duration // by the leader's boot clock, since the last log position
 	result   shard.Result  // of the next commit
 	unproven []coord.Stretch
@@ -104,7 +105,7 @@ func (s *script) pass(seconds int) {
 
 func (s *script) observe() observation {
 	obs := observation{at: time.Now(), schedule: schedule, snap: s.snap, leading: time.Hour, sincePosition: time.Since(s.snap.Heard), slept: s.slept, size: 3, voters: 3}
-	obs.lag, obs.usable, obs.workers = s.lag, []string{"n"}, []worker{{session: "n", threads: 1}}
+	obs.lag, obs.usable, obs.workers = s.lag, []string{"n"}, slices.Repeat([]worker{{session: "n", threads: 1}}, 1+s.others)
 	for _, n := range s.nodes {
 		if !n.away && !n.failing {
 			n.Stored()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -20,19 +19,11 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
-	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
 )
 
-const (
-	// failingOwner is how long a node may fail to deliver an assignment's work before it is replaced.
-	failingOwner = 20 * time.Second
-	// retryBadWindow is the pause after a window fails even with every service counts-only.
-	retryBadWindow = 30 * time.Second
-)
-
-// errOtherGrace refuses a tenure's work. A commit records that every tenure has read up to the leader's seal.
-var errOtherGrace = errors.New("it was not sealed with the present grace")
+// retryBadWindow is the pause after a window fails even with every service counts-only.
+const retryBadWindow = 30 * time.Second
 
 var commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 	Name:    "tracefold_commit_seconds",
@@ -57,12 +48,15 @@ func (l *leader) commitWindows(ctx context.Context) {
 				commitSeconds.Observe(time.Since(began).Seconds())
 				continue
 			}
+			if now := l.View.Current(); sameWork(snap, now) {
+				snap = now
+			}
 			switch {
 			case errors.Is(err, merge.ErrBadWindow):
 				l.committing.end()
 				err = l.replayCountsOnly(ctx, snap, err)
-			case errors.Is(err, shard.ErrCheckpoint) && !errors.Is(err, errOutdated) && ctx.Err() == nil:
-				err = l.giveUpCheckpoints(ctx, snap, err)
+			case errors.Is(err, shard.ErrCheckpoint): // it was deleted, so its partitions are about to get new owners
+				err = errWait
 			case errors.Is(err, shard.ErrNoRoom) && !errors.Is(err, errOutdated) && !snap.State.NoRoom:
 				err = l.leaveInSegments(ctx, snap, err)
 			}
@@ -75,9 +69,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 				slog.Warn("A window could not be committed yet", "window", time.Unix(0, window).UTC(), "error", err)
 			}
 			// With new assignments it goes on at once: the next node may be about to stop.
-			pause, cancel := context.WithTimeout(ctx, position.Every/2)
-			l.awaitChange(pause, snap)
-			if cancel(); ctx.Err() != nil {
+			if l.pauseForChange(ctx, snap); ctx.Err() != nil {
 				return
 			}
 		}
@@ -86,7 +78,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 	}
 }
 
-// commitWindow makes one attempt, with the owners of snap.
+// commitWindow makes one attempt, with the assignments of snap. It outlasts the nodes of those that have checkpoints.
 func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merges *merge.Merges) error {
 	if err := l.takeOver(ctx, snap); err != nil {
 		return err
@@ -104,7 +96,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	attempt, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { // new owners, or a commit that was thought to have failed
-		l.awaitChange(attempt, snap)
+		_, _ = l.View.Await(attempt, func(s *position.Snapshot) bool { return !sameWork(snap, s) })
 		cancel(errOutdated)
 	}()
 	began := time.Now()
@@ -115,7 +107,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 		return errors.Join(context.Cause(attempt), err)
 	}
 
-	w := spool.Window{Model: made.File, Cuts: made.Cuts, SpanIndex: made.IndexHead, MoreReserve: made.IndexRest, Origin: origin(results)}
+	w := spool.Window{Model: made.File, Cuts: made.Cuts, SpanIndex: made.IndexHead, MoreReserve: made.IndexRest, SlotKeys: made.SlotKeys, Origin: origin(results)}
 	for _, r := range results {
 		w.Taken.Add(r.Taken)
 	}
@@ -140,13 +132,42 @@ func (l *leader) commitWindow(ctx context.Context, snap *position.Snapshot, merg
 	if c.state.Retained = held; holds || c.contested && !l.DiskShort() {
 		c.state.Retained = append(c.state.Retained, c.retained())
 	}
-	if err := l.write(ctx, snap, nil, append(ops, c.ops()...)); err != nil {
+	replaced, err := l.writeCommit(ctx, c, ops)
+	if err != nil {
 		return err
 	}
-	slog.Info("Committed a window", "window", time.Unix(0, c.window).UTC(), "model_bytes", len(made.File), "notes", len(c.marks.Notes),
-		"sealed_in", steps.sealed, "shards_stored_in", steps.stored, "merged_in", steps.merged, "took", time.Since(began).Round(time.Millisecond))
-	l.awaitChange(ctx, snap)
+	slog.Info("Committed a window", "window", time.Unix(0, c.window).UTC(), "model_bytes", len(made.File), "notes", len(c.marks.Notes), "checkpoints", replaced.State.StandIns(),
+		"sealed_in", steps.sealed, "shards_stored_in", steps.stored, "merged_in", steps.merged, "took", time.Since(began).Round(time.Millisecond), "age", clock.Age(c.window))
+	l.awaitChange(ctx, replaced)
 	return ctx.Err()
+}
+
+// sameWork reports whether an attempt that began at one snapshot may go on at a later one.
+func sameWork(began, now *position.Snapshot) bool {
+	return now.StateRev == began.StateRev || began.State.SameWork(now.State)
+}
+
+// writeCommit writes a commit along with the operations that name its files, and returns the snapshot whose State it replaced.
+// Checkpoints may have come to stand in since the attempt began, so the new assignments follow from the latest ones.
+func (l *leader) writeCommit(ctx context.Context, c *commit, staged []coord.Op) (*position.Snapshot, error) {
+	for now := l.View.Current(); sameWork(c.snap, now); now = l.View.Current() {
+		workers := l.roster.workers()
+		stayed := c.assign(now.State, workers, (!l.uneven || canStayLong(now.State, workers, l.Cluster.Size())) && len(l.Cluster.Live()) < l.Cluster.Size())
+		err := l.write(ctx, now, nil, slices.Concat(staged, c.ops()))
+		if err == nil {
+			l.uneven = stayed
+		}
+		if err == nil && c.state.Issued > now.State.Issued {
+			slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Assignments), "before", len(now.State.Assignments))
+		}
+		if !errors.Is(err, errOutdated) {
+			return now, err
+		}
+		if l.pauseForChange(ctx, now); l.View.Current().StateRev == now.StateRev { // another of its conditions has failed
+			break
+		}
+	}
+	return nil, errOutdated
 }
 
 // origin returns whose raw data the shards' results hold.
@@ -172,9 +193,6 @@ func (l *leader) stageWindow(ctx context.Context, snap *position.Snapshot, w spo
 		return nil, nil, err
 	}
 	c := newCommit(l.Schedule, snap, results, m.Summary().Windows, unproven)
-	if balance(&c.state, l.roster.workers()); c.state.Issued > snap.State.Issued {
-		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Assignments), "before", len(snap.State.Assignments))
-	}
 	w.Start, w.Marks, w.Dropped, w.Coverage = time.Unix(0, c.window).UTC(), c.marks, droppedAtIntake(snap), c.coverage
 	var staging errgroup.Group
 	var digests []coord.Op
@@ -205,6 +223,13 @@ func (l *leader) awaitChange(ctx context.Context, snap *position.Snapshot) {
 	_, _ = l.View.Await(ctx, func(s *position.Snapshot) bool { return s.StateRev != snap.StateRev })
 }
 
+// pauseForChange is awaitChange for a moment at most.
+func (l *leader) pauseForChange(ctx context.Context, snap *position.Snapshot) {
+	ctx, cancel := context.WithTimeout(ctx, position.Every/2)
+	defer cancel()
+	l.awaitChange(ctx, snap)
+}
+
 // replayCountsOnly has the shards make the next window again, with every service counts-only. If they already
 // have, the region keeps the raw data and waits, since no model can be shown to hold it.
 func (l *leader) replayCountsOnly(ctx context.Context, snap *position.Snapshot, cause error) error {
@@ -222,10 +247,12 @@ func (l *leader) replayCountsOnly(ctx context.Context, snap *position.Snapshot, 
 // owners returns the nodes that can merge. The leader always can, and reaches all shards, which others may not.
 func (l *leader) owners() (list []merge.Worker) {
 	for _, w := range l.roster.workers() {
-		list = append(list, merge.Worker{Addr: w.addr, Cores: w.cores})
+		list = append(list, merge.Worker{Addr: w.addr, Session: w.session, Cores: w.cores, Lag: w.lag})
 	}
-	if self := l.Cluster.Self().Addr; !slices.ContainsFunc(list, func(o merge.Worker) bool { return o.Addr == self }) {
-		list = append(list, merge.Worker{Addr: self})
+	if self := l.Cluster.Self(); !slices.ContainsFunc(list, func(o merge.Worker) bool { return o.Addr == self.Addr }) {
+		st := l.View.Current().State
+		noShards := st != nil && !slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.Session == self.Session })
+		list = append(list, merge.Worker{Addr: self.Addr, Session: self.Session, NoShards: noShards && l.roster.hasOtherDuties(self) && !self.Dedicated})
 	}
 	return list
 }
@@ -238,19 +265,7 @@ func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *me
 	st, began := snap.State, time.Now()
 	note := func(step *time.Duration) { *step = time.Since(began).Round(time.Millisecond) }
 	manifest := shard.ChunkList{Window: st.Next}
-	manifest.Shares, err = askAssignments(ctx, l, snap, func(ref shard.Ref, ctx context.Context, p *peer.Node) (share shard.Share, err error) {
-		unfit := errOtherGrace
-		if ref.FromCheckpoint {
-			share, unfit = shard.ShareOf(snap.Checkpoint(ref.Assignment)), fmt.Errorf("%w: %w", shard.ErrCheckpoint, unfit)
-		} else if share, err = ref.AwaitShare(ctx, p); err != nil {
-			return share, err
-		}
-		if share.SealAt != l.Schedule.SealAt(st.Next) {
-			return share, unfit
-		}
-		return share, nil
-	})
-	if err != nil {
+	if manifest.Shares, err = askAssignments(ctx, l, snap, l.shareOf); err != nil {
 		return made, nil, err
 	}
 	note(&steps.sealed)
@@ -265,7 +280,7 @@ func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *me
 	})
 	g.Go(func() (err error) {
 		defer note(&steps.merged)
-		to := spool.Target{Start: time.Unix(0, st.Next).UTC(), Dropped: droppedAtIntake(snap)}
+		to := l.Spool.Target(time.Unix(0, st.Next), droppedAtIntake(snap))
 		_, err = l.link.FitFile(l.Budget(), func(budget model.Budget) (_ []byte, err error) {
 			made, err = merges.Model(both, manifest, budget, to)
 			return made.File, err
@@ -274,34 +289,4 @@ func (l *leader) gather(ctx context.Context, snap *position.Snapshot, merges *me
 	})
 	err = g.Wait()
 	return made, results, err
-}
-
-// askAssignments returns each assignment's answer about the next window. It excludes a node that keeps failing.
-// The leader's own node answers for checkpoints.
-func askAssignments[T any](ctx context.Context, l *leader, snap *position.Snapshot, ask func(shard.Ref, context.Context, *peer.Node) (T, error)) ([]T, error) {
-	st := snap.State
-	answers := make([]T, len(st.Assignments))
-	g, ctx := errgroup.WithContext(ctx)
-	for i, t := range st.Assignments {
-		g.Go(func() (err error) {
-			m, ok := l.roster.owner(t.Session)
-			stored := t.Session == position.FromCheckpoint && snap.Checkpoint(t.ID) != nil
-			if stored {
-				m = l.Cluster.Self()
-			} else if !ok {
-				return errWait
-			}
-			for failing := (time.Time{}); ; {
-				answers[i], err = ask(shard.Ref{Addr: m.Addr, Assignment: t.ID, Window: st.Next, FromCheckpoint: stored}, ctx, l.Peer)
-				if err == nil || stored || errors.Is(err, shard.ErrNoRoom) && !st.NoRoom || !clock.Sleep(ctx, position.Every/4) {
-					return err
-				}
-				if failing = cmp.Or(failing, time.Now()); time.Since(failing) > failingOwner {
-					l.roster.exclude(m, err)
-					return fmt.Errorf("%s: %w", t.Node, err)
-				}
-			}
-		})
-	}
-	return answers, g.Wait()
 }

@@ -47,7 +47,7 @@ type state struct {
 	since   time.Time // in that phase
 	agreed  time.Time // since when the center's clock has made the voters' jump, if it has
 	refused int64     // how many of the observed refusals are in log positions
-	taken   int64     // and of the spans and profiles
+	taken   intake    // and how much of what the nodes have taken
 }
 
 // observation is what the leader has learned of the region.
@@ -112,7 +112,7 @@ func step(s state, obs observation) (state, action) {
 
 	c := nextPosition(obs, now, steady, obs.refused-s.refused)
 	reading.record(c)
-	c.Taken = obs.taken - s.taken
+	c.Taken, c.Surcharge = obs.taken.items-s.taken.items, obs.taken.surcharge-s.taken.surcharge
 	c.DiskLimit = nextDiskLimit(obs, cmp.Or(obs.snap.Last(), new(position.Position)), c, c.Taken)
 	if act.why = cutOff(obs, c); act.why != nil {
 		return enter(resigned), act
@@ -167,7 +167,9 @@ var errFewClocks = errors.New("too few voters told the time")
 func owners(obs observation, c *position.Position) *position.State {
 	st := *cmp.Or(obs.snap.State, &position.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Since + 1), Replay: c.Seq})
 	keeps := func(session string) bool {
-		return session == position.FromCheckpoint || slices.Contains(obs.usable, session)
+		lag, spared := obs.spared[session]
+		return session == position.FromCheckpoint || slices.Contains(obs.usable, session) ||
+			spared && finishesWindow(lag, time.Duration(c.Time-obs.schedule.SealAt(st.Next)))
 	}
 	kept := obs.goesOn()
 	unheard := len(obs.workers) < obs.size || obs.snap.State == nil && obs.unlisted
@@ -182,7 +184,9 @@ func owners(obs observation, c *position.Position) *position.State {
 	if !kept {
 		contest(&st, c.Time)
 	}
-	st.Interrupted = st.Interrupted || adopted && obs.schedule.Seals(c.Time, st.Next)
+	if adopted && obs.schedule.Seals(c.Time, st.Next) {
+		st.Interrupted, st.OnlyOnce = true, !st.Interrupted
+	}
 	return &st
 }
 
@@ -219,5 +223,5 @@ func canWait(last *position.Position, schedule position.Schedule, c *position.Po
 		return schedule.Of(c.Since-int64(after)) != schedule.Of(c.Time-int64(after))
 	}
 	return time.Duration(c.Time-c.Since) < position.Every*3/2 && !passes(0) && !passes(schedule.Grace/2) && !passes(schedule.Grace) &&
-		c.Pushback == last.Pushback && c.Limit == 0 && last.Limit == 0
+		c.Pushback == last.Pushback && (c.Limit == 0) == (last.Limit == 0)
 }

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -223,6 +224,25 @@ func TestSkippedSegmentsAreCutAgainAsFastAsShardsRead(t *testing.T) {
 		s.lag = 0
 		s.pass(50)
 		s.expect("u3 u3 u3 u3 u3 . .")
+	})
+	// D561: a region of any size took 32 MiB in the time of its longest lag.
+	play(t, "a large region that is behind", func(s *script) {
+		s.others, s.lag = 82, time.Minute
+		skip := func(writer string, seq int, bytes int64) {
+			id := segment.ID(fmt.Sprint(writer, "-", seq))
+			s.segment(id, segment.State{Writer: writer, Closed: true, Current: true, Length: bytes})
+			s.result.Skipped = append(s.result.Skipped, shard.Skip{Segment: id, Since: second(3)})
+		}
+		for i := range 40 {
+			skip(fmt.Sprint("w", i), 1, 14<<20)
+		}
+		for seq := range 5 {
+			skip("busy", seq, 20<<20)
+		}
+		s.pass(26)
+		if left := slices.Collect(maps.Keys(s.snap.State.Skipped)); len(left) != 3 || slices.ContainsFunc(left, func(id segment.ID) bool { return id.Writer() != "busy" }) {
+			s.Errorf("%v are left; only three of the busy writer's may be", left)
+		}
 	})
 }
 

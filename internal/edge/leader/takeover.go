@@ -110,6 +110,9 @@ func (l *leader) adoptRemains(ctx context.Context, snap *position.Snapshot) (cha
 		if err := l.Spool.TakeOver(ctx, models, conds); err != nil {
 			return false, err
 		}
+		if err := l.Spool.RecoverSpanIndexes(ctx, func(window time.Time) bool { return m.due(window.UnixNano()) }); err != nil {
+			return false, err
+		}
 		if ok, err := coord.Split(ctx, l.Cluster, conds, h.records); !ok {
 			return false, cmp.Or(err, errOutdated)
 		}

@@ -57,7 +57,14 @@ func (m *Merges) Inherit(window int64, leaders int) {
 func (m *Merges) turnTo(window int64) {
 	if window != m.window || m.patience == 0 {
 		m.window, m.patience, m.failedAttempts, m.inherited = window, firstPatience, map[int]int{}, 0
+		m.excused = nil
 	}
+}
+
+func (m *Merges) strike(slot int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.failedAttempts[slot]++
 }
 
 func (m *Merges) coarser(slot int) int {

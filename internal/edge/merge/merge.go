@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -37,8 +36,12 @@ const (
 
 // Worker is a node that can merge slots.
 type Worker struct {
-	Addr  string
-	Cores int
+	Addr    string
+	Session string
+	Cores   int
+	Lag     time.Duration // how far its shards are behind the log, unless a replay is the cause
+	// NoShards means that it has the most memory and time to spare.
+	NoShards bool
 }
 
 // Merges makes a region's models, one at a time. A slot stays with its last owner, so that
@@ -49,28 +52,37 @@ type Merges struct {
 
 	window    int64
 	patience  time.Duration
-	inherited int           // see Inherit
-	bodies    *scratch.File // of the last model's slots
+	inherited int              // see Inherit
+	bodies    *scratch.File    // of the last model's slots
+	placed    map[int]process  // by slot: the last owner to be asked
+	excused   map[process]bool // from this window; see laggards
 
 	mu             sync.Mutex
-	placed         map[int]string // by slot: the last owner to be asked
-	failedAttempts map[int]int    // by slot, in this window
+	failedAttempts map[int]int // by slot, in this window
 }
 
 // Merges returns a maker of models. owners lists the nodes that are up at the time of each call.
 func (n *Node) Merges(owners func() []Worker) *Merges {
-	return &Merges{node: n, workers: owners, placed: map[int]string{}}
+	return &Merges{node: n, workers: owners, placed: map[int]process{}}
 }
 
 // Model merges the chunks that a manifest names. The span index can be read until the next call or Release.
 func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget model.Budget, to spool.Target) (none Made, _ error) {
 	m.Release()
 	m.bodies = m.node.Scratch.NewFile()
-	m.turnTo(manifest.Window)
+	first := manifest.Window != m.window
+	if m.turnTo(manifest.Window); len(m.placed) == 0 {
+		m.findSlots(ctx)
+	} else if first {
+		m.placeLargest(manifest.Load())
+	}
+	if m.excused == nil {
+		m.excused = laggards(m.workers())
+	}
 	cfg := m.node.cfg
 	cfg.Coarser = coarser(m.inherited)
 	budget.Paths = cfg.MaxPaths()
-	a := &attempt{Merges: m, load: manifest.Load(), failed: map[string]bool{}}
+	a := &attempt{Merges: m, load: manifest.Load(), failed: map[process]bool{}}
 	offers, bodies := make([][]byte, len(a.load)), newBodies(len(a.load))
 
 	err := a.spread(ctx, true, func(ctx context.Context, addr string, slot int) (err error) {
@@ -80,7 +92,7 @@ func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget mod
 	if err != nil {
 		return none, err
 	}
-	plan, err := m.node.compute(ctx, func() ([]byte, error) { return model.Plan(offers, budget) })
+	plan, err := compute(ctx, func() ([]byte, error) { return model.Plan(offers, budget) })
 	if err != nil {
 		return none, err
 	}
@@ -95,7 +107,7 @@ func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget mod
 		return none, err
 	}
 	made := new(Made) // which a call that outlives ctx may still write
-	if _, err = m.node.compute(ctx, func() (_ []byte, err error) {
+	if _, err = compute(ctx, func() (_ []byte, err error) {
 		*made, err = bodies.assemble(m.node.cfg, m.node.largePart)
 		return nil, err
 	}); err != nil {
@@ -114,35 +126,19 @@ func (m *Merges) Release() {
 
 // Check returns ErrBadWindow unless a file holds what the shards took.
 func (m *Merges) Check(ctx context.Context, file []byte, taken model.Totals, depth model.Depth) error {
-	_, err := m.node.compute(ctx, func() ([]byte, error) { return nil, model.Check(file, taken, depth) })
+	_, err := compute(ctx, func() ([]byte, error) { return nil, model.Check(file, taken, depth) })
 	return err
 }
 
 // compute runs model code in its turn. That reads no clock or network, and no disk but for scratch data, so any other failure is the window's.
-func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) ([]byte, error) {
-	var out []byte
+func compute[T any](ctx context.Context, fn func() (T, error)) (none T, _ error) {
+	var out T
 	var failure error
 	err := background.With(ctx, background.Merging, func() { failure = model.Guard(func() (err error) { out, err = fn(); return err }) })
 	if errors.Is(failure, scratch.ErrLost) {
-		return nil, failure
+		return none, failure
 	} else if failure != nil {
-		return nil, fmt.Errorf("%w: %s", ErrBadWindow, failure.Error())
+		return none, fmt.Errorf("%w: %s", ErrBadWindow, failure.Error())
 	}
 	return out, err
-}
-
-// threads lists each owner once for each slot that it should work on at a time: one
-// a core, and one more to be fetched meanwhile, unless too few slots would be
-// left to even out the owners. Every owner comes before any comes again.
-func threads(owners []Worker, slots int) (addrs []string) {
-	const most = 4
-	for lane := range most {
-		ahead := len(addrs)+len(owners) <= slots/2
-		for _, o := range owners {
-			if lane < max(o.Cores, 1) || lane == o.Cores && ahead {
-				addrs = append(addrs, o.Addr)
-			}
-		}
-	}
-	return slices.Clip(addrs)
 }

@@ -36,9 +36,11 @@ type region struct {
 	workers map[string]*Node
 	merges  *Merges
 	shards  *peer.Node
+	add     func(owner string) // which is not up until it is listed
 
 	mu      sync.Mutex
 	up      []string
+	lags    map[string]time.Duration
 	chunks  map[shard.ChunkID][]byte
 	asked   map[shard.ChunkID]int // two requests make one fetch
 	onChunk func(shard.ChunkID)
@@ -59,8 +61,9 @@ func run(t *testing.T, test func(*region)) {
 			}
 			return p
 		}
+		r.add = func(name string) { r.workers[name] = New(model.Config{}, start(name), memory.NewBudget(1<<30)) }
 		for _, name := range r.up {
-			r.workers[name] = New(model.Config{}, start(name), memory.NewBudget(1<<30))
+			r.add(name)
 		}
 		r.shards = start("shards")
 		shard.ServeChunks(r.shards, func(_ context.Context, id shard.ChunkID) ([]byte, error) {
@@ -78,7 +81,7 @@ func run(t *testing.T, test func(*region)) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			for _, name := range r.up {
-				owners = append(owners, Worker{Addr: name, Cores: 1})
+				owners = append(owners, Worker{Addr: name, Cores: 1, Lag: r.lags[name]})
 			}
 			return owners
 		})
@@ -88,7 +91,7 @@ func run(t *testing.T, test func(*region)) {
 
 // assignment fits some spans. It makes a chunk in every slot after each number of them.
 func (r *region) assignment(id uint64, spans ...int) shard.Share {
-	share, f := shard.Share{Addr: "shards", Assignment: id, Chunks: make([]int, model.Ranges)}, model.NewFitter(model.Config{})
+	share, f := shard.Share{Addr: "shards", Assignment: id, Chunks: make([]int, model.Ranges)}, model.NewFitter(r.workers["a"].cfg)
 	keep := func(slot int, data []byte) {
 		r.chunks[shard.ChunkID{Assignment: id, Window: window, Slot: slot, Seq: share.Chunks[slot]}] = data
 		share.Chunks[slot]++

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model"
 )
 
@@ -20,10 +21,17 @@ type slot struct {
 	merger        *model.Merger
 	countsOnly    map[uint64]bool // the services that keep only counts and percentiles
 	allCountsOnly bool
+	putAway       []scratch.Piece // what the merger has offered, by kind, while it lacks that
+}
+
+// answer is a slot's offer with the parts that most plans leave as they are, or else its body under a plan.
+type answer struct {
+	offer []byte
+	model.Body
 }
 
 // again is answer for a slot that has been offered, and returns nil if it needs the chunks once more.
-func (s *slot) again(plan []byte) (out []byte) {
+func (s *slot) again(plan []byte) (out *answer) {
 	err := model.Guard(func() (err error) { out, err = s.encode(plan, nil, nil); return err })
 	if err != nil && !errors.Is(err, model.ErrNoParts) {
 		s.merger = nil
@@ -36,7 +44,7 @@ func (s *slot) again(plan []byte) (out []byte) {
 
 // answer returns the slot's body under a plan, or its offer if there is none. chunks are by tenure.
 // If the model's code fails, the services that it fails on are made plain.
-func (s *slot) answer(plan []byte, chunks [][][]byte) (out []byte, _ error) {
+func (s *slot) answer(plan []byte, chunks [][][]byte) (out *answer, _ error) {
 	try := func(plain func(uint64) bool) error {
 		err := model.Guard(func() (err error) { out, err = s.encode(plan, chunks, plain); return err })
 		if err != nil {
@@ -61,7 +69,7 @@ func (s *slot) answer(plan []byte, chunks [][][]byte) (out []byte, _ error) {
 	return out, err
 }
 
-func (s *slot) encode(plan []byte, chunks [][][]byte, plain func(uint64) bool) ([]byte, error) {
+func (s *slot) encode(plan []byte, chunks [][][]byte, plain func(uint64) bool) (*answer, error) {
 	if s.merger == nil {
 		s.merger = model.NewMerger(s.cfg)
 		s.merger.CountsOnly = plain
@@ -74,10 +82,12 @@ func (s *slot) encode(plan []byte, chunks [][][]byte, plain func(uint64) bool) (
 	s.merger.Parts = chunks
 	defer func(m *model.Merger) { m.Parts = nil }(s.merger)
 	if plan == nil {
-		return s.merger.Offer(), nil
+		out := &answer{offer: s.merger.Offer()}
+		out.Parts = s.merger.Offered()
+		return out, nil
 	}
 	body, err := s.merger.Encode(plan)
-	return packBody(body), err
+	return &answer{Body: body}, err
 }
 
 // culprits returns few services that must be plain for try to succeed, given that it fails with none.

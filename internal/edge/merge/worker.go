@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/base/memory"
@@ -19,16 +19,20 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
 )
 
 const (
-	offerPath   = "/merge/offer"
-	encodePath  = "/merge/encode"
-	starvedPath = "/merge/starved"
-	mostFetches = 4 // on one node; more would only lengthen the queue that acknowledgements wait in
-	expansion   = 2 // the memory that a slot takes while it is merged, in units of its chunks
+	offerPath    = "/merge/offer"
+	encodePath   = "/merge/encode"
+	starvedPath  = "/merge/starved"
+	holdingsPath = "/merge/holdings"
+	mostFetches  = 4 // on one node; more would only lengthen the queue that acknowledgements wait in
+	expansion    = 2 // the memory that a slot takes while it is merged, in units of its chunks
 	// largePart is the fewest bytes of trees that are worth sending by themselves.
 	largePart = 32 << 10
+	// largeKeys is the fewest bytes of keys that are worth a file, with its syncs and its name in etcd.
+	largeKeys = 256 << 10
 )
 
 // job is one slot's part of a manifest.
@@ -64,16 +68,22 @@ func jobOf(m shard.ChunkList, slot, coarser int, to spool.Target) job {
 type Node struct {
 	// Own, if set, returns a chunk of this node's shards, which spares copying it.
 	Own func(context.Context, shard.ChunkID) ([]byte, error)
-	// Stored returns a chunk from a checkpoint.
+	// View has the region's records, and Stored returns a chunk from a checkpoint that they name.
+	View   *position.View
 	Stored func(context.Context, shard.ChunkID) ([]byte, error)
-	// Scratch, if set, holds the slots' bodies while this node leads.
+	// Store, if set, takes the keys of large slots.
+	Store *store.Store
+	// Scratch, if set, holds the slots' bodies while this node leads, and what its own slots have no memory for.
 	Scratch *scratch.Space
 	// OnTrees, if set, is given the trees of each large slot as soon as it is merged. It must not change them.
 	OnTrees func(context.Context, spool.Target, []byte)
+	// Merged, if set, is called each time that a slot's chunks were merged, before the answer goes out.
+	Merged func()
 
-	cfg       model.Config
-	peer      *peer.Node
-	largePart int
+	cfg                  model.Config
+	peer                 *peer.Node
+	largePart, largeKeys int
+	writing              *semaphore.Weighted // the bytes of keys that are on their way to the store
 	// Fetching ahead has turns of its own, so that a shard that hangs then cannot hold up a merge.
 	fetches, ahead *semaphore.Weighted
 
@@ -81,10 +91,12 @@ type Node struct {
 	// Slots are merged side by side only as far as the memory that the node is sure of.
 	working      *semaphore.Weighted
 	workingBytes int64
+	spent        spent
 
-	mu     sync.Mutex
-	held   map[shard.ChunkID][]byte // from the time that they are made to the commit, while there is room
-	merged map[slotID]*merged
+	mu       sync.Mutex
+	held     map[shard.ChunkID][]byte // from the time that they are made to the commit, while there is room
+	merged   map[slotID]*merged
+	keyFiles []*keyFile // those that a commit may yet name
 }
 
 // merged is one slot, between its offer and its encoding.
@@ -92,35 +104,43 @@ type merged struct {
 	turn    chan struct{} // held while the rest is in use
 	sources []source
 	slot    *slot
-	encoded []source     // under Node.mu: those of its last body
-	waiting atomic.Int64 // the memory that it holds for its plan
-	starved atomic.Bool  // its last call has not got its chunks
+	scratch *scratch.File // for its trees and keys, if memory is short
+	encoded []source      // under Node.mu: those of its last body
+	waiting atomic.Int64  // the memory that it holds for its plan
+	starved atomic.Bool   // its last call waits for its chunks or for the disks, or has failed to get the chunks
 }
 
 // New returns a node that serves its peers, and holds as many of their chunks as its share of the budget allows.
 func New(cfg model.Config, p *peer.Node, budget *memory.Budget) *Node {
 	n := &Node{
-		cfg: cfg, peer: p, largePart: largePart, fetches: semaphore.NewWeighted(mostFetches), ahead: semaphore.NewWeighted(mostFetches / 2),
+		View: position.NewView(), cfg: cfg, peer: p, largePart: largePart, fetches: semaphore.NewWeighted(mostFetches), ahead: semaphore.NewWeighted(mostFetches / 2),
 		held: map[shard.ChunkID][]byte{}, memory: budget.Open(memory.Merge), merged: map[slotID]*merged{},
 	}
 	n.workingBytes = n.memory.Sure()
-	n.working = semaphore.NewWeighted(n.workingBytes)
+	n.largeKeys = int(min(largeKeys, max(n.workingBytes/2048, 1))) // so that the leader gets little beside its memory
+	n.working, n.writing = semaphore.NewWeighted(n.workingBytes), semaphore.NewWeighted(n.mostWriting())
 	peer.HandleBytes(p, offerPath, func(ctx context.Context, j job) ([]byte, error) { return n.serve(ctx, j, nil) })
 	peer.HandleData(p, encodePath, n.serve)
 	peer.HandleJSON(p, starvedPath, n.serveStarved)
+	peer.HandleJSON(p, holdingsPath, n.serveHoldings)
 	return n
 }
 
-// Close gives back the node's memory account. The budget outlives a node that joins its group again.
-func (n *Node) Close() { n.memory.Close() }
+// Close gives back the node's scratch files and its memory account. The budget outlives a node that joins its group again.
+func (n *Node) Close() {
+	n.memory.Close()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.forgetSlots(math.MaxInt64)
+}
 
 // Run fetches ahead, and lets go of what no commit can use any more, until ctx ends.
-func (n *Node) Run(ctx context.Context, view *position.View) {
+func (n *Node) Run(ctx context.Context) {
 	var followers sync.WaitGroup
 	defer followers.Wait()
 	var window int64
 	stop := func() {}
-	_, _ = view.Await(ctx, func(s *position.Snapshot) bool { // only ctx ends it
+	_, _ = n.View.Await(ctx, func(s *position.Snapshot) bool { // only ctx ends it
 		if s.State == nil {
 			return false
 		}
@@ -133,6 +153,7 @@ func (n *Node) Run(ctx context.Context, view *position.View) {
 			}
 		}
 		n.release(s.State)
+		n.settleKeys(ctx, s.State)
 		return false
 	})
 	stop()
@@ -181,17 +202,28 @@ func (n *Node) follow(ctx context.Context, ref shard.Ref, have shard.Counts) {
 func (n *Node) hasRoom() bool { return n.memory.Room() > n.memory.Allowed()/2 }
 
 func (n *Node) release(st *position.State) {
+	n.spent.report(st.Next)
 	live := map[uint64]bool{}
 	for _, t := range st.Assignments {
 		live[t.ID] = true
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	maps.DeleteFunc(n.merged, func(id slotID, _ *merged) bool { return id.Window < st.Next })
+	n.forgetSlots(st.Next)
 	for id, data := range n.held {
 		if id.Window < st.Next || !live[id.Assignment] {
 			n.memory.Add(-int64(len(data)))
 			delete(n.held, id)
+		}
+	}
+}
+
+// forgetSlots lets go of those of all windows before one. The caller holds n.mu.
+func (n *Node) forgetSlots(before int64) {
+	for id, m := range n.merged {
+		if id.Window < before {
+			m.scratch.Close()
+			delete(n.merged, id)
 		}
 	}
 }
@@ -201,7 +233,7 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 	n.mu.Lock()
 	m := n.merged[j.slotID]
 	if m == nil {
-		m = &merged{turn: make(chan struct{}, 1)}
+		m = &merged{turn: make(chan struct{}, 1), scratch: n.Scratch.NewFile()}
 		n.merged[j.slotID] = m
 	}
 	n.mu.Unlock()
@@ -211,6 +243,10 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+
+	began := time.Now()
+	gathered := began
+	defer func() { n.spent.add(j.Window, plan != nil, began, gathered) }()
 
 	same := func(a, b source) bool { return a.Assignment == b.Assignment && a.Chunks == b.Chunks } // wherever they are by now
 	if m.slot == nil || !slices.EqualFunc(m.sources, j.Sources, same) || m.slot.cfg.Coarser != j.Coarser {
@@ -225,14 +261,33 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 		m.encoded = j.Sources
 		n.mu.Unlock()
 	}
-	if s.merger != nil {
-		if out, err := n.compute(ctx, func() ([]byte, error) { return s.again(plan), nil }); out != nil || err != nil {
+	out, err := n.merge(ctx, j, m, s, plan, &gathered)
+	if err != nil {
+		return nil, err
+	}
+	if trees := out.Parts[model.TreesPart]; plan == nil && len(trees) >= n.largePart && n.OnTrees != nil {
+		go n.OnTrees(context.WithoutCancel(ctx), j.Target, trees) // which has its own time limit
+	}
+	m.starved.Store(true) // a slow disk is no reason to coarsen the slot
+	defer m.starved.Store(false)
+	keys := n.storeKeys(ctx, j, out.Parts)
+	if plan == nil {
+		return out.offer, nil
+	}
+	return packBody(out.Body, n.reportKeys(ctx, keys))
+}
+
+// merge returns the answer for a slot. If it needs the slot's chunks, it notes when it had them.
+func (n *Node) merge(ctx context.Context, j job, m *merged, s *slot, plan []byte, gathered *time.Time) (*answer, error) {
+	if s.takeBack(); s.merger != nil {
+		if out, err := compute(ctx, func() (*answer, error) { defer n.keep(m); return s.again(plan), nil }); out != nil || err != nil {
 			return out, err
 		}
 	}
 	m.starved.Store(true)
 	chunks, err := n.gather(ctx, j)
 	m.starved.Store(err != nil)
+	*gathered = time.Now()
 	if errors.Is(err, shard.ErrCheckpoint) {
 		return nil, err
 	} else if err != nil {
@@ -250,105 +305,11 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 	defer n.working.Release(turn)
 	n.memory.Add(bytes)
 	defer n.memory.Add(-bytes)
-	return n.compute(ctx, func() ([]byte, error) {
-		out, err := s.answer(plan, chunks)
-		if m.waiting.Store(0); plan == nil && s.merger != nil {
-			m.waiting.Store(s.merger.Bytes())
-			if trees := s.merger.OfferedTrees(); len(trees) >= n.largePart && n.OnTrees != nil {
-				go n.OnTrees(context.WithoutCancel(ctx), j.Target, trees) // which has its own time limit
-			}
-		}
-		if n.memory.Short() && n.waitingBytes() > n.memory.Sure()/2 {
-			s.merger = nil
-			m.waiting.Store(0)
-			n.dropMergers()
-		}
-		return out, err
+	if n.Merged != nil {
+		defer n.Merged()
+	}
+	return compute(ctx, func() (*answer, error) {
+		defer n.keep(m)
+		return s.answer(plan, chunks)
 	})
-}
-
-// waitingBytes returns what the slots that wait for their plan hold.
-func (n *Node) waitingBytes() (bytes int64) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, m := range n.merged {
-		bytes += m.waiting.Load()
-	}
-	return bytes
-}
-
-// dropMergers lets go of those slots. They are then merged twice, which delays the commit that frees all other memory, so it pays only if they are large.
-func (n *Node) dropMergers() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, m := range n.merged {
-		select {
-		case m.turn <- struct{}{}:
-			if m.slot != nil {
-				m.slot.merger = nil
-				m.waiting.Store(0)
-			}
-			<-m.turn
-		default: // it is at work
-		}
-	}
-}
-
-// gather returns the chunks that a job names, by source and in order. It fetches those that it lacks.
-func (n *Node) gather(ctx context.Context, j job) ([][][]byte, error) {
-	bySource := make([][][]byte, len(j.Sources))
-	g, ctx := errgroup.WithContext(ctx)
-	for i, s := range j.Sources {
-		g.Go(func() error {
-			for seq := range s.Chunks {
-				data, err := n.chunk(ctx, s.Addr, shard.ChunkID{Assignment: s.Assignment, Window: j.Window, Slot: j.Slot, Seq: seq})
-				if err != nil {
-					return err
-				}
-				bySource[i] = append(bySource[i], data)
-			}
-			return nil
-		})
-	}
-	return bySource, g.Wait()
-}
-
-func (n *Node) chunk(ctx context.Context, addr string, id shard.ChunkID) ([]byte, error) {
-	if addr == n.peer.Addr() && n.Own != nil {
-		return n.Own(ctx, id)
-	}
-	n.mu.Lock()
-	data, ok := n.held[id]
-	n.mu.Unlock()
-	if ok {
-		return data, nil
-	}
-	// Wait for the chunk to exist before taking the semaphore, so that a late shard does not hold up the fetches from
-	// others.
-	if addr != "" {
-		if err := id.Await(ctx, n.peer, addr); err != nil {
-			return nil, err
-		}
-	}
-	return n.fetch(ctx, n.fetches, addr, id)
-}
-
-// fetch returns a chunk that exists, and holds it if there is room.
-func (n *Node) fetch(ctx context.Context, turns *semaphore.Weighted, addr string, id shard.ChunkID) (data []byte, err error) {
-	if err := turns.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer turns.Release(1)
-	if addr == "" {
-		data, err = n.Stored(ctx, id)
-	} else {
-		data, err = id.Fetch(ctx, n.peer, addr)
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if _, twice := n.held[id]; err == nil && !twice && addr != n.peer.Addr() && n.hasRoom() {
-		n.held[id] = data
-		n.memory.Add(int64(len(data)))
-	}
-	return data, err
 }

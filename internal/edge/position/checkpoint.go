@@ -2,6 +2,7 @@ package position
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 
 	"tracefold/internal/node/coord"
@@ -28,6 +29,42 @@ func (s *Snapshot) Checkpoint(tenure uint64) *Checkpoint {
 		return s.Checkpoints[i]
 	}
 	return nil
+}
+
+// cheapCheckpoint is the most bytes of chunks that a tenure stores after a single death.
+const cheapCheckpoint = 16 << 20
+
+// WantsCheckpoint reports whether a tenure should store the next window, given the bytes of its chunks. Most deaths come alone.
+// Three copies of a busy shard's window take more cores and disk than the replay that the commit waits for, so those need a second death.
+func (s *State) WantsCheckpoint(bytes int64) bool {
+	return s.Interrupted && (!s.OnlyOnce || bytes <= cheapCheckpoint)
+}
+
+// StandsIn reports whether a tenure's node is gone, and its checkpoint has taken its place.
+func (s *Snapshot) StandsIn(tenure uint64) bool {
+	return s.Checkpoint(tenure) != nil && slices.ContainsFunc(s.State.Assignments, func(t Assignment) bool { return t.ID == tenure && t.Session == FromCheckpoint })
+}
+
+// StandIns returns for how many tenures a checkpoint stands in.
+func (s *State) StandIns() (n int) {
+	for _, t := range s.Assignments {
+		if t.Session == FromCheckpoint {
+			n++
+		}
+	}
+	return n
+}
+
+// SameWork reports whether later is s, but for checkpoints that have come to stand in. The next window's model is then the same.
+func (s *State) SameWork(later *State) bool {
+	same := *later
+	same.Assignments = s.Assignments
+	return reflect.DeepEqual(*s, same) && slices.EqualFunc(s.Assignments, later.Assignments, func(was, is Assignment) bool {
+		if is.Session == FromCheckpoint {
+			was.Session = FromCheckpoint
+		}
+		return was == is
+	})
 }
 
 func (c *Checkpoint) key() string {

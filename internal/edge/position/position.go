@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/span/record"
 )
 
 // Every is the usual time between log positions.
@@ -57,22 +58,41 @@ type Position struct {
 	Dropped []string `json:"dropped,omitempty"`
 
 	Pushback string `json:"pushback,omitempty"` // why intake must refuse data until the next cut
-	// Limit, if not 0, is the bytes a second that each node may add to its segments until the next cut.
+	// Limit, if not 0, is the bytes a second that each node may add to its segments until the next cut, each request's Surcharge included.
 	Limit int64 `json:"limit,omitempty"`
 	// Slow has the nodes, by name, that may add only some percent of that, as their shards need the cores.
-	Slow      map[string]int64 `json:"slow,omitempty"`
-	Refused   int64            `json:"refused,omitempty"` // requests, since the cut before
-	Cause     string           `json:"cause,omitempty"`   // of the last of those, if its node gave one
-	Load      Load             `json:"load,omitzero"`     // of the node that is nearest its limit
-	DiskLimit DiskLimit        `json:"pace,omitzero"`
+	Slow map[string]int64 `json:"slow,omitempty"`
+	Overload
+	Refused   int64     `json:"refused,omitempty"` // requests, since the cut before
+	Cause     string    `json:"cause,omitempty"`   // of the last of those, if its node gave one
+	Load      Load      `json:"load,omitzero"`     // of the node that is nearest its limit
+	DiskLimit DiskLimit `json:"pace,omitzero"`
 	// Taken is how many spans and profiles the nodes have reported since the cut before. Releases up to c298602d have none.
 	Taken int64 `json:"taken,omitempty"`
+	// Surcharge is by how much their pace.Weight was above their bytes. Releases up to 1672ed94 have none.
+	Surcharge int64 `json:"surcharge,omitempty"`
 	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.
 	Crowded int64 `json:"crowded,omitempty"`
 
 	unblanked    bool // see Snapshot.UnblankedUntil
 	firstBlanked bool // see Snapshot.HasFirstBlanked
 }
+
+// Overload is what a region does about more data than it can keep whole. Package pace sets it. Releases up to 1672ed94 have none.
+type Overload struct {
+	// CountedOnly is the record.Rank below which the traces that shards pass on at this position are only counted. Of
+	// as large a share of the profiles, only the totals are kept.
+	CountedOnly int `json:"counted_only,omitempty"`
+	// Slim has intake store only what counting needs, and keep no requests for real traces. See record.Batch.Slim.
+	Slim bool `json:"slim,omitempty"`
+	// Flood is when the region last had to do that, unless it is a while ago.
+	Flood int64 `json:"flood,omitempty"`
+	// Pressed is since when senders have been offering more than the Limit.
+	Pressed int64 `json:"pressed,omitempty"`
+}
+
+// WholeShare returns the part of all traces that is kept whole.
+func (o Overload) WholeShare() float64 { return 1 - float64(o.CountedOnly)/record.Ranks }
 
 // DiskLimit holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.
 type DiskLimit struct {
@@ -112,7 +132,7 @@ func (c *Position) Proves() bool { return time.Duration(c.Time-c.Proven) <= Long
 const Behind = "the region is behind with the data that it has accepted"
 
 // Tighter returns the lower of two limits, of which 0 is none.
-func Tighter(a, b int64) int64 { return cmp.Or(min(a, b), a, b) }
+func Tighter[T int64 | uint64 | float64](a, b T) T { return cmp.Or(min(a, b), a, b) }
 
 // LimitOf returns a node's limit, of which 0 is none.
 func (c *Position) LimitOf(node string) int64 {

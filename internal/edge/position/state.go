@@ -48,8 +48,10 @@ type State struct {
 	Cleared coverage.Ranges `json:"cleared,omitempty"`
 	// AwaitLost has the windows whose Consumed records release 1672ed94 kept in case a lost segment turns up.
 	AwaitLost []int64 `json:"await_lost,omitempty"`
-	// Interrupted means that a tenure was lost while Next waited for its commit, so the shards make checkpoints of that window.
+	// Interrupted means that the shards make checkpoints of Next. A tenure was lost while it waited for its commit, or the commit before needed a checkpoint.
 	Interrupted bool `json:"interrupted,omitempty"`
+	// OnlyOnce means that a single loss is all that has interrupted it. See WantsCheckpoint.
+	OnlyOnce bool `json:"only_once,omitempty"`
 	// NoRoom means that the disks could not take what Next sets aside, so new tenures leave that in its segments, as Skipped.
 	NoRoom bool `json:"no_room,omitempty"`
 	// UnblankedUntil keeps Snapshot.UnblankedUntil once those cuts are deleted.

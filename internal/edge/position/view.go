@@ -161,6 +161,16 @@ func (v *View) Await(ctx context.Context, ok func(*Snapshot) bool) (*Snapshot, e
 	return nil, context.Cause(ctx)
 }
 
+// Until returns a context that also ends at the first loaded snapshot that satisfies over.
+func (v *View) Until(ctx context.Context, over func(*Snapshot) bool) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer stop()
+		_, _ = v.Await(ctx, over) // either way it has ended
+	}()
+	return ctx, stop
+}
+
 // Follow keeps v current until ctx ends. It fails on a record it cannot read.
 func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 	ctx, stop := context.WithCancel(ctx)

@@ -115,6 +115,13 @@ func New(fs vfs.FS, cfg Config) *Ring {
 
 // Add queues a copy of a request. It never waits for the disk.
 func (r *Ring) Add(req intake.Request, b *record.Batch) {
+	if b.IsSlim() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		now := time.Now().UnixNano()
+		r.skip(1, now, now, "its region was overloaded")
+		return
+	}
 	encoding, body := byte(req.Encoding), req.Body
 	if req.Encoding == intake.Identity {
 		buf := compressed.Get().(*[]byte)

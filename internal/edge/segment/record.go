@@ -107,7 +107,7 @@ func commit(ctx context.Context, kv coord.KV, conds []coord.Cond, ops ...coord.O
 }
 
 // place adds members to chosen until it has n or they run out. It takes those
-// of the lowest penalty, then those in a zone not yet used, then any at random.
+// of the lowest penalty, then those in a zone not yet used, then those that are not coord.Member.Dedicated, then any at random.
 func place(chosen, members []coord.Member, n int, penalty func(coord.Member) int) []coord.Member {
 	rest := slices.DeleteFunc(slices.Clone(members), func(m coord.Member) bool {
 		return slices.ContainsFunc(chosen, func(c coord.Member) bool { return c.ID == m.ID })
@@ -118,7 +118,7 @@ func place(chosen, members []coord.Member, n int, penalty func(coord.Member) int
 	}
 	for len(chosen) < n && len(rest) > 0 {
 		best := slices.MinFunc(rest, func(a, b coord.Member) int {
-			return cmp.Or(cmp.Compare(penalty(a), penalty(b)), cmp.Compare(inZone(a), inZone(b)))
+			return cmp.Or(cmp.Compare(penalty(a), penalty(b)), cmp.Compare(inZone(a), inZone(b)), coord.CompareDedicated(a, b))
 		})
 		chosen = append(chosen, best)
 		rest = slices.DeleteFunc(rest, func(m coord.Member) bool { return m.ID == best.ID })

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/pace"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
@@ -26,8 +27,9 @@ const (
 
 // sink takes what an assembler has found to be new, for the open window's model.
 type sink interface {
-	traces(*span.Batch)
-	profile(body []byte, end int64, labels stacks.VersionLabels)
+	// Each has the data only counted if it is told so.
+	traces(b *span.Batch, counted bool)
+	profile(body []byte, end int64, labels stacks.VersionLabels, counted bool)
 	// badClock names the service of a profile that counts at its arrival, though it states another time. Spans carry a flag for that.
 	badClock(service string)
 }
@@ -74,7 +76,8 @@ type assembler struct {
 
 	remembrance
 	passing
-	arrived, passed, duplicates int // spans, since the worker last took these counts
+	tier
+	arrived, duplicates int // spans, since the worker last took these counts
 }
 
 // interval is when some data was acknowledged: after since, and by the log position at now.
@@ -102,6 +105,8 @@ func (i interval) arrival() int64 {
 type arrivals struct {
 	time  int64
 	slots []int32
+	// sifted is the rank below which its traces have been passed on for lack of memory.
+	sifted int
 }
 
 type heldProfile struct {
@@ -130,7 +135,7 @@ func (a *assembler) forLater(arrival, end int64) bool {
 
 // begin starts a log position.
 func (a *assembler) begin(c *position.Position) {
-	a.now, a.accepting = c.Time, c.Accepting
+	a.now, a.accepting, a.countedOnly = c.Time, c.Accepting, c.CountedOnly
 	a.active = append(a.active, arrivals{time: c.Time})
 }
 
@@ -155,6 +160,7 @@ func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldP
 		if p.arrived = came.arrival(); came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
+		a.did.Spans += pace.ProfileSpans
 		onProfile(p)
 	})
 }
@@ -213,11 +219,12 @@ func (a *assembler) passProfile(p heldProfile) {
 				a.out.badClock(service)
 			}
 		}
-		a.out.profile(p.body, p.end, p.labels)
+		counted := int(p.identity%record.Ranks) < a.countedOnly || stacks.HasOnlyTotals(p.body)
+		a.timed(counted, func() int { a.out.profile(p.body, p.end, p.labels, counted); return pace.ProfileSpans })
 	case dedup.Unknown:
 		service, err := stacks.ServiceOf(p.body)
 		if err != nil { // it will never count, and the sink says so
-			a.out.profile(p.body, p.end, p.labels)
+			a.out.profile(p.body, p.end, p.labels, false)
 			return
 		}
 		a.deferRecord(p.stretch, p.since, p.arrived, p.stamp).AddProfile(record.Profile{Service: service, Identity: p.identity, Former: p.former, Route: p.route, VersionLabels: uint8(p.labels), End: p.sent, Body: slices.Clone(p.body)})
@@ -267,15 +274,16 @@ func (a *assembler) passIdle() {
 // sort passes on idle traces, or moves them to the queue that they wait in.
 func (a *assembler) sort(q arrivals) {
 	now, later := a.due(a.waiting(q))
-	a.early, a.orphaned = append(a.early, arrivals{q.time, later}), append(a.orphaned, arrivals{q.time, a.pass(now, true)})
+	a.early, a.orphaned = append(a.early, arrivals{time: q.time, slots: later}), append(a.orphaned, arrivals{time: q.time, slots: a.pass(now, true)})
 }
 
 // shed passes on traces, those least likely to grow first, until the rest fit
 // the budget. Counts stay exact, but a tree may be cut.
 func (a *assembler) shed() {
+	a.shedCounted()
 	for _, queue := range [][]arrivals{a.early, a.orphaned, a.active} {
 		for i, q := range queue {
-			if a.pending.bytes()+a.profileBytes <= a.budget {
+			if !a.overBudget() {
 				return
 			}
 			a.pass(a.waiting(q), false)
@@ -283,6 +291,8 @@ func (a *assembler) shed() {
 		}
 	}
 }
+
+func (a *assembler) overBudget() bool { return a.pending.bytes()+a.profileBytes > a.budget }
 
 // finish passes on everything that belongs to the open window.
 func (a *assembler) finish() {

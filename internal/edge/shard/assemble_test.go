@@ -39,6 +39,9 @@ type rig struct {
 	spans   []span.Skeleton
 	pieces  int
 	clocks  []string // the services that badClock named
+
+	countedOnly int  // in the coming log positions
+	slim        bool // the coming requests
 }
 
 func newRig(t *testing.T) *rig {
@@ -50,9 +53,12 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) traces(b *span.Batch) {
+func (r *rig) traces(b *span.Batch, counted bool) {
 	for _, t := range b.Traces {
 		r.passed = append(r.passed, fmt.Sprintf("w%d:t%d:%d", (r.a.window-epoch)/60/second, binary.BigEndian.Uint64(t.ID[8:]), t.To-t.From))
+		if counted {
+			r.passed[len(r.passed)-1] += " counted"
+		}
 		if t.Piece {
 			r.pieces++
 		}
@@ -62,7 +68,7 @@ func (r *rig) traces(b *span.Batch) {
 
 func (r *rig) badClock(service string) { r.clocks = append(r.clocks, service) }
 
-func (r *rig) profile(body []byte, end int64, _ stacks.VersionLabels) {
+func (r *rig) profile(body []byte, end int64, _ stacks.VersionLabels, _ bool) {
 	r.passed = append(r.passed, fmt.Sprintf("w%d:%s@%d", (r.a.window-epoch)/60/second, body, (end-epoch)/second))
 }
 
@@ -70,7 +76,7 @@ func (r *rig) profile(body []byte, end int64, _ stacks.VersionLabels) {
 func (r *rig) at(s int64, spans ...sent) {
 	for r.now < s {
 		r.now++
-		r.a.begin(&position.Position{Time: epoch + r.now*second})
+		r.a.begin(&position.Position{Time: epoch + r.now*second, Overload: position.Overload{CountedOnly: r.countedOnly}})
 		r.a.since = r.a.now - second
 		if r.now == s && len(spans) > 0 {
 			r.feed(spans)
@@ -104,7 +110,12 @@ func (r *rig) feed(spans []sent) {
 	}
 	request, err := new(ptrace.ProtoMarshaler).MarshalTraces(td)
 	must(err)
-	batch, err := record.NewParser(nil).Traces(request)
+	batch, err := record.NewParser(nil).Encoded(request, func(int) error { return nil }, func(b *record.Batch) error {
+		if r.slim {
+			b.Slim(func(span.TraceID) bool { return false })
+		}
+		return r.encoder.Encode(b)
+	})
 	must(err)
 	r.add(batch)
 }

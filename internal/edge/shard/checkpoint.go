@@ -6,39 +6,47 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/position"
-	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
 )
 
 // A commit needs every tenure's work at once, so nodes that die in turn could put it off for ever. Once a death
-// has held a commit up, each tenure stores its work on that window, and no later death undoes it.
+// has held a commit up, each tenure stores its work on that window, and no later death undoes it. They go on
+// with that for as long as each commit needs a checkpoint. A node that is about to stop does not wait for a death.
 
-// ErrCheckpoint means that a tenure's partitions must be replayed after all.
+// ErrCheckpoint means that a tenure's partitions must be replayed after all. Whoever finds that deletes the checkpoint.
 var ErrCheckpoint = peer.Sentinel("shard/checkpoint", "a checkpoint cannot be used")
 
 var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 4}
 
-// keepCheckpoints stores each window that the leader wants a checkpoint of, until ctx ends.
+// quickCommit is how long after a seal a node that is about to stop still counts on the commit to come first.
+const quickCommit = 3 * position.Every
+
+// PrepareToStop has the node's shards store any sealed window whose commit takes a while, so that nobody need replay it.
+func (n *Node) PrepareToStop() { n.stopping.Store(true) }
+
+// mayMissCommit reports whether the node is about to stop while a sealed window waits for its commit.
+func (n *Node) mayMissCommit(s *position.Snapshot) bool {
+	return n.stopping.Load() && n.cfg.Schedule.Seals(s.Last().Time-int64(quickCommit), s.State.Next)
+}
+
+// keepCheckpoints stores each window that needs a checkpoint, until ctx ends.
 func (w *worker) keepCheckpoints(ctx context.Context) {
 	for tried := int64(0); ; {
-		snap, err := w.node.view.Await(ctx, func(s *position.Snapshot) bool { return s.State.Interrupted && s.State.Next > tried })
+		snap, err := w.node.view.Await(ctx, func(s *position.Snapshot) bool {
+			return (s.State.Interrupted || w.node.mayMissCommit(s)) && s.State.Next > tried
+		})
 		if err != nil {
 			return
 		}
 		tried = snap.State.Next
-		wanted, cancel := context.WithCancel(ctx)
-		go func() {
-			defer cancel()
-			_, _ = w.node.view.Await(wanted, func(s *position.Snapshot) bool { return s.State.Next != snap.State.Next })
-		}()
+		wanted, cancel := w.node.view.Until(ctx, func(s *position.Snapshot) bool { return s.State.Next != snap.State.Next })
 		if err := w.checkpoint(wanted, tried); err != nil && wanted.Err() == nil {
 			slog.Warn("A shard's work has no checkpoint, and will be done again if this node fails", "tenure", w.assignment.ID, "error", err)
 		}
@@ -62,6 +70,9 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 			}
 			file, c.Chunks[slot] = append(file, chunk.data), append(c.Chunks[slot], int64(chunk.data.Len()))
 		}
+	}
+	if _, err := n.view.Await(ctx, func(s *position.Snapshot) bool { return s.State.WantsCheckpoint(file.Len()) || n.mayMissCommit(s) }); err != nil {
+		return err
 	}
 	o := s.outcome()
 	file = slices.Concat(file, o.fingerprints, scratch.Content{scratch.Of(o.encode())})
@@ -125,66 +136,4 @@ func ShareOf(c *position.Checkpoint) Share {
 		share.Chunks, share.Load = append(share.Chunks, len(sizes)), append(share.Load, int(sum(sizes)))
 	}
 	return share
-}
-
-// StoredChunk returns a chunk from its assignment's checkpoint. It refuses one that an earlier release stored. The merge
-// would fail on that, blame the window's data, and keep only its counts.
-func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
-	chunk, err := n.readCheckpoint(ctx, id.Assignment, id.Window, func(c *position.Checkpoint) (offset, size int64) {
-		return sum(c.Chunks[:id.Slot]...) + sum(c.Chunks[id.Slot][:id.Seq]), c.Chunks[id.Slot][id.Seq]
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := model.CheckChunk(chunk); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCheckpoint, err)
-	}
-	return chunk, nil
-}
-
-func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) {
-	var prints int64
-	data, err := n.readCheckpoint(ctx, ref.Assignment, ref.Window, func(c *position.Checkpoint) (offset, size int64) {
-		prints = c.Fingerprints
-		return sum(c.Chunks...), c.Size - sum(c.Chunks...)
-	})
-	if err != nil {
-		return o, err
-	}
-	prints = min(prints, int64(len(data)))
-	o.fingerprints = scratch.Content{scratch.Of(data[:prints])}
-	if data, err = checkpointFormat.Unwrap(data[prints:]); err == nil {
-		r := codec.NewReader(data)
-		err = json.Unmarshal(r.Bytes(), &o.result)
-		o.deferred = r.Bytes()
-	}
-	if err != nil {
-		return o, fmt.Errorf("%w: %w", ErrCheckpoint, err)
-	}
-	return o, nil
-}
-
-// readCheckpoint returns a part of a checkpoint's file. It gives up sooner than a merge does on its owners.
-func (n *Node) readCheckpoint(ctx context.Context, tenure uint64, window int64, part func(*position.Checkpoint) (offset, size int64)) (data []byte, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
-	defer cancel()
-	snap, err := n.view.Await(ctx, func(s *position.Snapshot) bool { return s.Checkpoint(tenure) != nil && s.State.Next == window })
-	if err == nil {
-		c := snap.Checkpoint(tenure)
-		offset, size := part(c)
-		data, err = n.store.ReadAt(ctx, c.Name, offset, size)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCheckpoint, err)
-	}
-	return data, nil
-}
-
-func sum(lists ...[]int64) (total int64) {
-	for _, list := range lists {
-		for _, n := range list {
-			total += n
-		}
-	}
-	return total
 }

@@ -38,7 +38,8 @@ func (n *Node) serveDetour(ctx context.Context, d detour) ([]byte, error) {
 }
 
 // isAnswer reports whether a request that ended so was answered by its holder, if only with an error.
+// A node that is starting, or is of another term, has not looked at its copy, and will soon.
 func isAnswer(err error) bool {
 	_, reported := errors.AsType[*peer.Error](err)
-	return err == nil || reported && !errors.Is(err, errNoDetour)
+	return err == nil || reported && !errors.Is(err, errNoDetour) && !errors.Is(err, peer.ErrOtherTerm) && !errors.Is(err, peer.ErrNoHandler)
 }

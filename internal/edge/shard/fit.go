@@ -84,7 +84,7 @@ func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
 	f.begin(f.cfg.Schedule.End(f.window), next)
 }
 
-func (f *fit) traces(b *span.Batch) {
+func (f *fit) traces(b *span.Batch, counted bool) {
 	f.breathe() // one step can pass on very many
 	f.result.Taken.Spans += uint64(len(b.Spans))
 	for i := range b.Spans {
@@ -92,15 +92,24 @@ func (f *fit) traces(b *span.Batch) {
 			f.result.Taken.Errors++
 		}
 	}
-	f.fitter.Add(b, f.cfg.OnCandidate)
+	if counted {
+		countedSpans.Add(float64(len(b.Spans)))
+		f.fitter.Count(b)
+	} else {
+		f.fitter.Add(b, f.cfg.OnCandidate)
+	}
 }
 
 func (f *fit) badClock(service string) { f.fitter.MarkBadClock(service) }
 
-func (f *fit) profile(body []byte, end int64, labels stacks.VersionLabels) {
+func (f *fit) profile(body []byte, end int64, labels stacks.VersionLabels, counted bool) {
+	add := f.fitter.AddLabelledProfile
+	if counted {
+		add = f.fitter.CountProfile
+	}
 	samples, err := stacks.SamplesOf(body)
 	if err == nil {
-		err = f.fitter.AddLabelledProfile(body, end, labels)
+		err = add(body, end, labels)
 	}
 	if err != nil {
 		slog.Error("A stored profile cannot be read", "error", err) // intake made it, so this is a bug

@@ -23,14 +23,14 @@ func TestAFullWindowStopsIntakeOnlyUntilItsSeal(t *testing.T) {
 
 func TestAWindowThatIsFullOfFingerprintsLeavesATrickleForLightSenders(t *testing.T) {
 	const room = 1 << 20
-	r, snap := newRig(t), &position.Snapshot{Positions: []*position.Position{{}}}
+	r := newRig(t)
 	w := &worker{node: new(Node), assembler: r.a, accounts: accounts{windows: memory.Fixed(room)}, ceiling: ceiling{window: time.Minute}}
 	w.fit = newFit(Config{Schedule: r.a.schedule}, &position.State{Next: epoch}, 1, func() {})
-	w.ceiling.read(50_000, 1000, room)
+	w.ceiling.read(50_000, 1000, room/spanBytes)
 	limit := func() int64 {
 		full, _ := w.fitMemory()
 		w.full.Store(full)
-		return w.memoryLimit(snap)
+		return w.memoryLimit()
 	}
 	for n := uint64(1); limit() == 0; n++ {
 		w.assembler.index.Add(dedup.SpanKey(epoch, span.Fingerprint{Hash: n * 0x9e3779b97f4a7c15}), 0)

@@ -41,7 +41,7 @@ func tableBytes(all int64, t position.Assignment, st *position.State) int64 {
 }
 
 // fitMemory reports what the worker holds, and tells its parts how far they may grow. The open window is full if it
-// alone is far past its room, which its ceiling should prevent. It is crowded if it fits only once the window before is committed.
+// alone is far past its room, as when the disk takes nothing: what has moved there does not count. It is crowded if it fits only once the window before is committed.
 func (w *worker) fitMemory() (full, crowded bool) {
 	a, fitter := &w.assembler, w.fit.fitter
 	a.pending.shrink(max(a.budget/8, slabCells*cellBytes*2))
@@ -53,23 +53,31 @@ func (w *worker) fitMemory() (full, crowded bool) {
 	for _, s := range w.sealed { // which only this goroutine changes
 		sealed += max(s.bytes-s.scratch.OnDisk(), 0)
 	}
-	open, allowed := fitter.Bytes()+prints, w.accounts.windows.Allowed()
-	held := max(open-w.fit.scratch.OnDisk(), 0) + recent + sealed // chunks on the disk still count against the window's room, which also bounds its merge
+	logs, allowed := max(fitter.Bytes()-w.fit.scratch.OnDisk(), 0), w.accounts.windows.Allowed()
+	open := logs + prints
+	held := open + recent + sealed
 	w.accounts.windows.Set(held)
-	fitter.Allow(allowed/100*loggedPercent - open - recent)
+	fitter.Allow(allowed/100*loggedPercent - open - recent + w.diskRoom())
 	most := allowed / 2 * 3
-	overflows := fitter.Bytes() > most || fitter.Full() || a.deferred.bytes > min(a.budget/2, store.MaxSize/4) || a.index.OpenSize() > store.MaxSize/2
+	overflows := logs > most || fitter.Full() || a.deferred.bytes > min(a.budget/2, store.MaxSize/4) || a.index.OpenSize() > store.MaxSize/2
 	w.overflows.Store(overflows)
 	return open > most || overflows, held > allowed && w.accounts.windows.Short()
 }
 
+// diskRoom returns how much more of the open window its node's disk can be expected to take.
+func (w *worker) diskRoom() int64 { return w.node.cfg.Scratch.Room() / 2 }
+
+// roomForSpans returns how many spans of whole traces a window is sure to hold, in its memory and on the disk.
+func (w *worker) roomForSpans() int64 {
+	return min((w.accounts.windows.Sure()+w.fit.scratch.OnDisk()+w.diskRoom())/spanBytes, w.fit.cfg.Model.MemoryBytes/tableSpanBytes)
+}
+
 // memoryLimit returns the bytes a second that the region may take, or 0 for any number. The caller holds w.mu.
-func (w *worker) memoryLimit(snap *position.Snapshot) int64 {
-	limit := w.ceiling.limit(snap)
+func (w *worker) memoryLimit() int64 {
 	if w.full.Load() {
-		return position.Tighter(limit, w.ceiling.whenFull(w.overflows.Load()))
+		return w.ceiling.whenFull(w.overflows.Load())
 	}
-	return limit
+	return 0
 }
 
 // awaitDisk waits while the disk is far behind with the node's scratch data. So a slow disk costs time, and not detail.

@@ -7,19 +7,21 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/memory"
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/pace"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/model"
@@ -48,6 +50,8 @@ type Config struct {
 	DiskRoom func() int64
 	// Rate, if not 0, is the most bytes of cuts that a worker reads in a second.
 	Rate int64
+	// Lateness, if set, returns how long the spans that intake has just taken had waited at their senders.
+	Lateness func() time.Duration
 	// Detour, if set, returns the address of the node through which to ask a holder, or "" to ask it directly.
 	Detour func(holder coord.Member) string
 	// OnCandidate, if set, hears of traces that would make good exemplars. It must
@@ -65,19 +69,22 @@ type Node struct {
 	slicer  *slicer
 	finder  *dedup.Finder
 	resends *lru.Cache[resendsKey, []byte] // never changed
+	// standing is held while the node answers for a checkpoint's Result.
+	standing *semaphore.Weighted
+	stopping atomic.Bool // see PrepareToStop
 
 	mu      sync.Mutex
 	workers map[uint64]*worker // by tenure
 	staged  map[Ref]*stagedResult
 	threads int
-	control controller
+	meter   *pace.Meter
 }
 
 // New returns a node that serves its peers at once, and works once it is Run.
 func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *position.View) *Node {
-	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, threads: 1, control: controller{at: time.Now(), updated: time.Now()}}
+	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, threads: 1, meter: pace.NewMeter(time.Now())}
 	n.slicer = newSlicer(segments, cfg.Model.MemoryBytes/4)
-	n.finder = dedup.NewFinder()
+	n.finder, n.standing = dedup.NewFinder(), semaphore.NewWeighted(1)
 	n.resends, _ = lru.New[resendsKey, []byte](keptResends) // fails only for a size of zero
 	peer.HandleBytes(p, slicePath, n.serveSlice)
 	peer.HandleBytes(p, detourPath, n.serveDetour)
@@ -153,73 +160,9 @@ func (n *Node) sealed(ctx context.Context, tenure uint64, window int64) (*worker
 	return w, s, err
 }
 
-// note tells the pace of one step of a worker's.
-func (n *Node) note(did effort, worked time.Duration) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	abreast := max(min(len(n.workers), background.Turns()), 1)
-	n.control.worked, n.control.read = n.control.worked+worked/time.Duration(abreast), n.control.read+did.bytes
-	did.cpu *= 1/float64(abreast) + mergePart/float64(background.Turns())
-	n.control.cost.add(did, time.Now())
-}
-
 // Failure is a tenure whose worker has ended, as the model's code failed on its data, or its disk lost some of its work.
 type Failure struct {
 	Assignment uint64              `json:"tenure"`
 	CountsOnly position.CountsOnly `json:"plain"`          // what may get its successor through
 	Disk       bool                `json:"disk,omitempty"` // the data is not to blame, so nothing need be plain
-}
-
-// Progress is how a node's workers are doing.
-type Progress struct {
-	Lag     time.Duration `json:"lag,omitempty"`   // how far the slowest worker is behind the cuts
-	Limit   int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
-	Busy    float64       `json:"busy,omitempty"`  // the part of their time that they need
-	Threads int           `json:"lanes"`           // how many workers the node's load calls for
-	// Stalled is how long some worker has been at one step that should take moments.
-	Stalled time.Duration `json:"stalled,omitempty"`
-	Failed  []Failure     `json:"failed,omitempty"`
-}
-
-// Behind reports whether some worker has more than a few log positions to read.
-func (n *Node) Behind() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	last := n.view.Current().Seq()
-	return slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		return w.next+fewPositions <= last
-	})
-}
-
-// Progress returns the workers' state.
-func (n *Node) Progress() Progress {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	var p Progress
-	var cores float64
-	var b backlog
-	snap := n.view.Current()
-	for _, w := range n.workers {
-		w.mu.Lock()
-		b.add(snap, w.next, w.assignment.Share())
-		b.awaits = b.awaits || w.awaited.Load() > 0
-		p.Limit = position.Tighter(p.Limit, w.memoryLimit(snap))
-		if w.failure != nil {
-			p.Failed = append(p.Failed, *w.failure)
-		}
-		w.mu.Unlock()
-		p.Stalled = max(p.Stalled, w.working.stalled(), w.staging.stalled())
-		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
-	}
-	limit, busy := n.control.limit(b, background.Used(), time.Now())
-	p.Limit, p.Busy, p.Lag = position.Tighter(p.Limit, limit), busy, b.lag
-	measured := !slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool { return w.load.Load() == 0 })
-	// A change of lanes costs a replay, so the band in which they stay is wide.
-	if each := cores / float64(n.threads); measured && (each > 0.7 || each < 0.2) {
-		n.threads = min(max(int(math.Ceil(cores/0.5)), 1), n.cfg.MostThreads)
-	}
-	p.Threads = n.threads
-	return p
 }

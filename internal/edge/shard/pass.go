@@ -36,8 +36,27 @@ type unpackedRun struct {
 }
 
 // pass hands the new spans of some traces to the sink, and forgets those traces. If onlyWhole
-// is set, it keeps the traces in which a parent is missing, and returns them.
+// is set, it keeps the traces in which a parent is missing, and returns them. Even a trace that is only counted needs that, to tell what is nested.
 func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
+	whole, counted := a.divide(slots)
+	orphans = a.passAll(whole, false, onlyWhole)
+	orphans = append(orphans, a.passAll(append(counted, a.slim...), true, onlyWhole)...)
+	a.slim = a.slim[:0]
+	return orphans
+}
+
+// passAll is pass for traces of one tier.
+func (a *assembler) passAll(slots []int32, counted, onlyWhole bool) (orphans []int32) {
+	if len(slots) > 0 {
+		a.timed(counted, func() (passed int) {
+			passed, orphans = a.passBatches(slots, counted, onlyWhole)
+			return passed
+		})
+	}
+	return orphans
+}
+
+func (a *assembler) passBatches(slots []int32, counted, onlyWhole bool) (passed int, orphans []int32) {
 	a.lateLast(slots)
 	for b := a.batch; len(slots) > 0; {
 		a.loaded, slots = a.pending.load(slots)
@@ -49,8 +68,13 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 				n++
 			}
 			whole, distinct := a.linker.FindParents(b.Spans[t.From:t.To], b.Parents[t.From:t.To])
-			if t.HasParents = distinct; onlyWhole && !whole {
-				orphans = append(orphans, l.slot)
+			slim := !counted && a.hasSlim(runs[:n])
+			if t.HasParents = distinct; slim || onlyWhole && !whole {
+				if slim {
+					a.slim = append(a.slim, l.slot)
+				} else {
+					orphans = append(orphans, l.slot)
+				}
 				for i := t.From; i < t.To; i++ {
 					a.verdicts[i] = waits
 				}
@@ -61,7 +85,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 				a.settle(t, first, runs[:n])
 				a.noteTaken(l)
 				a.pending.remove(l)
-				a.passed += t.To - t.From
+				passed += t.To - t.From
 			}
 			runs = runs[n:]
 		}
@@ -69,10 +93,10 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 			b.Keep(func(_ *span.Trace, i int) bool { return a.verdicts[i] == dedup.New })
 		}
 		if fresh > 0 {
-			a.out.traces(b)
+			a.out.traces(b, counted)
 		}
 	}
-	return orphans
+	return passed, orphans
 }
 
 // lateLast moves the traces that must be looked for in files to the end, in order of time. Resends

@@ -51,6 +51,7 @@ type puller struct {
 	// ahead has the partitions that needed no replay when this assignment began.
 	ahead    record.PartitionSet
 	caughtUp atomic.Bool
+	waits    holderWaits
 
 	silencesMu sync.Mutex
 	silences   silences
@@ -70,6 +71,7 @@ type pull struct {
 	position.Range
 	position uint64
 	writer   *writer
+	first    string // the name of the holder that was asked first
 	slice    []byte
 	err      error
 	fetched  chan struct{}
@@ -110,7 +112,7 @@ func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (
 			select {
 			case <-r.fetched:
 			default:
-				p.offCore(ctx, func() { <-r.fetched })
+				p.await(ctx, r)
 			}
 			a.since = cmp.Or(r.Since, c.Since)
 			a.stretch = &stretch{Skip: Skip{Segment: r.Segment, From: r.From, Since: a.since}, to: r.To}
@@ -129,6 +131,18 @@ func (p *puller) read(ctx context.Context, c *position.Position, a *assembler) (
 		}
 	}
 	return skips
+}
+
+// await returns once a range is fetched.
+func (p *puller) await(ctx context.Context, r *pull) {
+	p.offCore(ctx, func() {
+		began := time.Now()
+		if <-r.fetched; r.behind {
+			p.waits.add(p.assignment.ID, r.first, time.Since(began))
+		} else {
+			p.waits = holderWaits{}
+		}
+	})
 }
 
 // start fetches ranges of different writers in the background. Each owner begins
@@ -255,6 +269,7 @@ func (p *puller) fetchFromAny(ctx context.Context, r *pull, req sliceRequest, ho
 		if len(round) == 0 {
 			break
 		}
+		r.first = cmp.Or(r.first, round[0].Name)
 		for _, to := range round {
 			var answered bool
 			began := time.Now()
@@ -269,7 +284,7 @@ func (p *puller) fetchFromAny(ctx context.Context, r *pull, req sliceRequest, ho
 				holders = slices.DeleteFunc(holders, func(id string) bool { return id == to.ID })
 			case !waiting:
 				waiting = true
-				p.awaited.Add(1)
+				p.awaitSilent()
 				defer p.awaited.Add(-1)
 			}
 		}

@@ -67,6 +67,12 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	if time.Since(staged.at) < restage {
 		return staged.result, nil
 	}
+	if ref.FromCheckpoint { // its fingerprints are in memory until they are staged
+		if err := n.standing.Acquire(ctx, 1); err != nil {
+			return Result{}, err
+		}
+		defer n.standing.Release(1)
+	}
 	o, w, err := n.outcome(ctx, ref)
 	if err != nil {
 		return Result{}, err

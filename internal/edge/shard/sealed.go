@@ -3,7 +3,10 @@ package shard
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/position"
@@ -197,6 +200,7 @@ func (n *Node) serveShare(ctx context.Context, ref Ref) (Share, error) {
 	if err != nil {
 		return Share{}, err
 	}
+	slog.Info("Sealed a shard", "window", time.Unix(0, ref.Window).UTC(), "tenure", ref.Assignment, "age", clock.Age(ref.Window))
 	share := Share{Assignment: ref.Assignment, SealAt: n.cfg.Schedule.SealAt(ref.Window), Load: s.load}
 	for _, chunks := range s.chunks {
 		share.Chunks = append(share.Chunks, len(chunks))

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -67,5 +68,36 @@ func (s silences) round(holders []string, live []coord.Member, now time.Time) []
 			silent = append(silent, request{live[i], firstTimeout})
 		}
 	}
+	// Every shard waits for its slowest holder, and the voters of a large region are often too busy to answer soon.
+	slices.SortStableFunc(answering, func(a, b request) int { return coord.CompareDedicated(a.Member, b.Member) })
 	return append(answering, silent...)
+}
+
+// reportWaitsAfter is how long a shard that is behind may wait for holders in all, before it says so.
+const reportWaitsAfter = 10 * time.Second
+
+// holderWaits adds up how long a shard has waited for holders while it is behind, so that the log shows what holds up a replay.
+type holderWaits struct {
+	began    time.Time
+	all      time.Duration
+	byHolder map[string]time.Duration
+}
+
+// add notes a wait for the holder of that name, which has just ended.
+func (w *holderWaits) add(tenure uint64, holder string, waited time.Duration) {
+	if w.byHolder == nil {
+		w.began, w.byHolder = time.Now().Add(-waited), map[string]time.Duration{}
+	}
+	w.byHolder[holder] += waited
+	if w.all += waited; w.all < reportWaitsAfter {
+		return
+	}
+	for name, d := range w.byHolder {
+		if d > w.byHolder[holder] {
+			holder = name
+		}
+	}
+	slog.Info("A shard that is behind waits for the log's holders", "tenure", tenure, "waited", w.all.Round(time.Millisecond),
+		"of", time.Since(w.began).Round(time.Millisecond), "longest_for", holder, "which_took", w.byHolder[holder].Round(time.Millisecond))
+	*w = holderWaits{}
 }

@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/pace"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/node/store"
@@ -55,7 +56,10 @@ type worker struct {
 	noRoom    bool                 // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
 	unheard   bool                 // the holders of one did not answer, so the rest wait for the next load
 	asking    time.Duration        // for resends, in this window
+	began     time.Time            // this step
 	waited    time.Duration        // in this step
+	idle      time.Duration        // that part of it which was for a disk or another node
+	slept     time.Duration        // in this step, for the Config's Rate
 	busy      time.Duration        // in this window
 	worked    time.Duration        // on a core, up to the last seal
 
@@ -63,6 +67,7 @@ type worker struct {
 	full             atomic.Bool  // the open window is, which leaves only a trickle of intake until the seal
 	overflows        atomic.Bool  // it is full of what one span may add much to, so even that stops
 	awaited          atomic.Int32 // how many reads wait for a node that has failed to answer
+	awaits           atomic.Int32 // how many such waits there have been
 	working, staging activity
 
 	mu      sync.Mutex
@@ -97,7 +102,7 @@ func (a *activity) stalled() time.Duration {
 func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *position.Snapshot) *worker {
 	w := &worker{
 		node: n, assignment: t, ended: make(chan struct{}), resumed: map[string]bool{}, noRoom: snap.State.NoRoom,
-		next: snap.State.Replay, ceiling: ceiling{window: n.cfg.Schedule.Window, seen: snap.Last().Seq}, changed: make(chan struct{}),
+		next: snap.State.Replay, ceiling: ceiling{window: n.cfg.Schedule.Window}, changed: make(chan struct{}),
 	}
 	cfg := n.cfg
 	cfg.Model = cfg.Model.Share(t.Share())
@@ -109,6 +114,7 @@ func newWorker(ctx context.Context, n *Node, t position.Assignment, snap *positi
 		schedule: n.cfg.Schedule, window: snap.State.Next, replayed: snap.State.Replayed,
 		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
+	w.assembler.clock = w.cpuTime
 	w.assembler.index.UseDisk(cfg.Scratch, cfg.Model.MemoryBytes/24)
 	w.assembler.index.Breathe = func() { w.breathe(ctx); w.awaitDisk(ctx) }
 	return w
@@ -153,6 +159,12 @@ func (w *worker) takeTurn(ctx context.Context) {
 	w.working.begin()
 }
 
+// awaitSilent notes that a read has begun to wait for a node that has failed to answer.
+func (w *worker) awaitSilent() {
+	w.awaited.Add(1)
+	w.awaits.Add(1)
+}
+
 // breathe notes that a long step is making progress, and yields the core to more urgent work.
 func (w *worker) breathe(ctx context.Context) {
 	if w.working.touch(); w.turn.Outranked() {
@@ -165,7 +177,7 @@ func (w *worker) offCore(ctx context.Context, fn func()) {
 	w.turn.Give()
 	began := time.Now()
 	fn()
-	w.waited += time.Since(began)
+	w.waited, w.idle = w.waited+time.Since(began), w.idle+time.Since(began)
 	w.takeTurn(ctx)
 }
 
@@ -185,10 +197,17 @@ func (w *worker) observe() observation {
 	}
 }
 
+// cpuTime is a clock for the step at hand. Where a thread's CPU time is not known, it is the time without the step's waits.
+func (w *worker) cpuTime() time.Duration {
+	if cpu, ok := background.Worked(); ok {
+		return cpu
+	}
+	return time.Since(w.began) - w.waited - w.slept
+}
+
 func (w *worker) do(ctx context.Context, act action, snap *position.Snapshot) {
-	began := time.Now()
-	before, _ := background.Worked()
-	w.waited, w.assembler.arrived, w.assembler.passed = 0, 0, 0
+	w.began, w.waited, w.idle, w.slept, w.assembler.arrived, w.assembler.did = time.Now(), 0, 0, 0, 0, pace.Step{}
+	before, awaits := w.cpuTime(), w.awaits.Load()
 	switch act.verb {
 	case stop, wait, block:
 		w.working.rest()
@@ -209,14 +228,17 @@ func (w *worker) do(ctx context.Context, act action, snap *position.Snapshot) {
 	case open:
 		w.assembler.open()
 	}
-	worked := time.Since(began) - w.waited
-	after, _ := background.Worked()
-	did := effort{cpu: (after - before).Seconds(), arrived: float64(w.assembler.arrived), passed: float64(w.assembler.passed)}
-	if act.verb == read {
-		did.bytes = float64(act.position.Bytes()) * w.assignment.Share()
+	did := w.assembler.did
+	did.Worked, did.Read, did.Spans = time.Since(w.began)-w.waited, w.cpuTime()-before-did.Whole-did.Counted, did.Spans+float64(w.assembler.arrived)
+	if c := act.position; act.verb == read {
+		did.Items = pace.Items(c.Position) * w.assignment.Share()
+		// Each log position takes a request to every writer, however few bytes it has. Nor would fewer bytes make a silent node answer.
+		if usual := max(c.spread, 0) + time.Duration(c.Time-c.Since)/4; w.awaits.Load() == awaits {
+			did.Waited = max(w.idle-usual, 0)
+		}
 	}
-	w.node.note(did, worked)
-	if w.busy += worked; act.verb == seal {
+	w.node.note(did)
+	if w.busy += did.Worked; act.verb == seal {
 		// Another lane is no help on a machine with no core to spare, and moving partitions loses what joins cut trees.
 		if worked, ok := background.Worked(); ok {
 			w.busy, w.worked = min(w.busy, worked-w.worked), worked
@@ -274,19 +296,23 @@ func (w *worker) read(ctx context.Context, act action) {
 		p.ask(ctx, act.ahead)
 	}
 	a.passIdle()
-	w.fit.drain(c.Time)
-	w.showChunks()
-	w.fit.prepare(c.Time)
+	a.timed(c.WholeShare() == 0, func() int {
+		w.fit.drain(c.Time)
+		w.showChunks()
+		w.fit.prepare(c.Time)
+		return 0
+	})
 	w.awaitDisk(ctx)
 	if rate := w.node.cfg.Rate; rate > 0 {
 		w.working.rest()
 		w.turn.Give()
-		clock.Sleep(ctx, time.Duration(c.Bytes())*time.Second/time.Duration(rate)-time.Since(began))
+		w.slept = max(pace.Delay(c, rate)-time.Since(began), 0)
+		clock.Sleep(ctx, w.slept)
 	}
 	duplicateSpans.Add(float64(a.duplicates))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.ceiling.read(c.Bytes(), a.arrived, w.accounts.windows.Sure())
+	w.ceiling.read(c.Bytes(), a.arrived, w.roomForSpans())
 	a.duplicates = 0
 	w.next = c.Seq + 1
 }
@@ -393,7 +419,7 @@ func (w *worker) fingerprintReader(ctx context.Context) dedup.ReadFunc {
 		}
 		for {
 			attempt, cancel := context.WithTimeout(ctx, fingerprintPatience)
-			excuse := time.AfterFunc(firstTimeout, func() { w.awaited.Add(1) })
+			excuse := time.AfterFunc(firstTimeout, w.awaitSilent)
 			data, err := n.store.ReadAt(attempt, name, offset, int64(size))
 			if cancel(); !excuse.Stop() {
 				w.awaited.Add(-1)

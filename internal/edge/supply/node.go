@@ -101,6 +101,7 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 	peer.HandleBytes(p, siftPath, n.serveSift)
 	peer.HandleBytes(p, estimatePath, n.serveEstimate)
 	peer.HandleBytes(p, listPath, n.serveList)
+	peer.HandleBytes(p, weighPath, n.serveWeigh)
 	peer.HandleData(p, mirrorPath, n.serveMirror)
 	return n
 }

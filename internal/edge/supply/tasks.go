@@ -120,6 +120,8 @@ func (t *tasks) answer(ctx context.Context, text []byte, send func(search.Report
 			return err
 		}
 		send(report, pieces)
+	case task.Weigh != nil:
+		return t.weigh(ctx, *task.Weigh, send)
 	default:
 		return errors.New("it runs an older version")
 	}

@@ -7,6 +7,7 @@ type Judge struct {
 	counted func(ID) bool // before the first Admit
 	records []*Record
 	changed map[ID]bool
+	fixed   []ID
 }
 
 // NewJudge takes the models that the center has near those to come. They must include each that conflicts with one to come, or
@@ -22,6 +23,9 @@ func (j *Judge) Counts(id ID) bool {
 	}
 	return j.counted(id)
 }
+
+// Fix keeps a model from beginning or ceasing to count.
+func (j *Judge) Fix(id ID) { j.fixed = append(j.fixed, id) }
 
 // Admit takes a new model. It counts if it conflicts with none that does, or if it can replace those.
 //
@@ -71,6 +75,9 @@ func (j *Judge) try(set []*Record) bool {
 	countsAfter := func(id ID) bool {
 		counts, changes := after[id]
 		return counts || !changes && j.Counts(id)
+	}
+	if slices.ContainsFunc(j.fixed, func(id ID) bool { return countsAfter(id) != j.Counts(id) }) {
+		return false
 	}
 	if len(displaced) > 0 && (!j.settled(countsAfter).Contains(displaced) || j.settled(j.Counts).Contains(gained)) {
 		return false

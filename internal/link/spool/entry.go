@@ -95,8 +95,15 @@ type Origin struct {
 
 // Target is a window whose model is being made.
 type Target struct {
+	Region  string
 	Start   time.Time
+	Sealer  string   // see Entry
 	Dropped []string `json:",omitempty"` // see Item
+}
+
+// Target returns that of a window which this node is about to commit.
+func (s *Spool) Target(start time.Time, dropped []string) Target {
+	return Target{s.region, start.UTC(), s.sealer, dropped}
 }
 
 // Window is what one seal delivers.
@@ -107,6 +114,7 @@ type Window struct {
 	// SpanIndex is the file of its model.Reserve, if any. MoreReserve continues that, and need not be in memory.
 	SpanIndex   []byte `json:"Reserve"`
 	MoreReserve scratch.Content
+	SlotKeys    []StagedKeys // what those two leave out, in order
 	Taken       model.Totals // by the shards
 	Dropped     []string     // see Item
 	Receipt     []byte       // see Orphan

@@ -44,16 +44,16 @@ type Orphan struct {
 // ReadOrphans returns the models among some files. It leaves out those of other regions, which so stay on their disks.
 func (s *Spool) ReadOrphans(files []store.Orphan) (list []*Orphan) {
 	for _, f := range files {
-		if o := (&Orphan{Item: Item{File: f.Name}, file: f}); format.UnwrapJSON(f.Label, o) == nil && regionOf(f.Name) == s.region {
+		if o := (&Orphan{Item: Item{File: f.Name}, file: f}); format.UnwrapJSON(f.Label, o) == nil && regionOf(f.Name, FilePrefix) == s.region {
 			list = append(list, o)
 		}
 	}
 	return list
 }
 
-// regionOf returns the region in the name of a model's file, before its window and a random part.
-func regionOf(file string) string {
-	parts := strings.Split(strings.TrimPrefix(file, FilePrefix), "-")
+// regionOf returns the region in the name of a file, after a prefix and before its window and a random part.
+func regionOf(file, prefix string) string {
+	parts := strings.Split(strings.TrimPrefix(file, prefix), "-")
 	return strings.Join(parts[:max(len(parts)-2, 0)], "-")
 }
 

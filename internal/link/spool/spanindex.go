@@ -21,7 +21,7 @@ import (
 
 const (
 	spanIndexPrefix = "spool/reserve/"
-	// ReserveFilePrefix begins the names of span indexes in the store. Each has its SpanIndex as a label.
+	// ReserveFilePrefix begins the names of span indexes in the store. A main file has its SpanIndex as a label, and a slot's has only the Start and the Sealer.
 	ReserveFilePrefix = "reserve/"
 )
 
@@ -31,11 +31,12 @@ type SpanIndex struct {
 	ModelHash string
 	File      string
 	Bytes     int64
-	PartBytes int64           `json:",omitempty"` // if it is stored in parts, the size of each but the last
+	PartBytes int64           `json:",omitempty"` // if its main file is stored in parts, the size of each but the last
+	Slots     []SlotKeys      `json:",omitempty"` // in order
 	Thinning  stitch.Thinning `json:",omitempty"`
 	Yielding  int64           `json:",omitempty"` // about how many of the Bytes more thinning would free
 	Sealer    string          `json:",omitempty"` // of its model
-	// Place is that of its model's Item, if that was taken over. The window may then have another span index too.
+	// Place is set if it was taken over: to that of its model's Item, or without one, to its Start. The window may then have another span index too.
 	Place time.Time `json:",omitzero"`
 	rev   int64     // of its entry
 }
@@ -48,18 +49,8 @@ func (r SpanIndex) key() string {
 	return key
 }
 
-// parts returns the names of its files, and the size of each but the last. A very busy window has more keys than one file of the store holds.
-func (r SpanIndex) parts() (names []string, bytes int64) {
-	names, bytes = []string{r.File}, cmp.Or(r.PartBytes, r.Bytes)
-	for at := bytes; at < r.Bytes; at += bytes {
-		names = append(names, fmt.Sprintf("%s-%d", r.File, len(names)))
-	}
-	return names, bytes
-}
-
 func (r SpanIndex) deletionOfFiles() (ops []coord.Op) {
-	names, _ := r.parts()
-	for _, name := range names {
+	for _, name := range r.files() {
 		ops = append(ops, store.DeleteOp(name))
 	}
 	return ops
@@ -80,19 +71,22 @@ func (s *Spool) SpanIndexes(ctx context.Context) ([]SpanIndex, error) {
 
 // stageSpanIndex returns the operations that keep a window's span index.
 func (s *Spool) stageSpanIndex(ctx context.Context, e Entry, w Window) ([]coord.Op, error) {
-	return s.stageKeys(ctx, SpanIndex{Start: e.Start, ModelHash: e.ModelHash, Sealer: e.Sealer}, w.SpanIndex, w.MoreReserve)
+	return s.stageKeys(ctx, SpanIndex{Start: e.Start, ModelHash: e.ModelHash, Sealer: e.Sealer}, w.SpanIndex, w.MoreReserve, w.SlotKeys)
 }
 
 // stageKeys returns the operations that give a span index its file.
-func (s *Spool) stageKeys(ctx context.Context, r SpanIndex, head []byte, rest scratch.Content) ([]coord.Op, error) {
+func (s *Spool) stageKeys(ctx context.Context, r SpanIndex, head []byte, rest scratch.Content, slots []StagedKeys) (ops []coord.Op, _ error) {
 	keys := append(scratch.Content{scratch.Of(head)}, rest...)
-	r.File, r.Bytes = fmt.Sprintf("%s%s-%d-%s", ReserveFilePrefix, s.region, r.Start.Unix(), rand.Text()), keys.Len()
-	r.Yielding = r.Bytes - model.ThinnestBytes(head, r.Bytes)
+	r.File, r.Bytes, r.Slots = fmt.Sprintf("%s%s-%d-%s", ReserveFilePrefix, s.region, r.Start.Unix(), rand.Text()), keys.Len(), nil
 	if r.PartBytes = 0; r.Bytes > s.partBytes {
 		r.PartBytes = s.partBytes
 	}
-	ops := []coord.Op{coord.Put(r.key(), format.WrapJSON(r))}
-	names, size := r.parts()
+	for _, slot := range slots {
+		r.Bytes, r.Slots, ops = r.Bytes+slot.Bytes, append(r.Slots, SlotKeys{slot.At, slot.Bytes, slot.Name}), append(ops, slot.Op())
+	}
+	r.Yielding = r.Bytes - model.ThinnestBytes(head, r.Bytes)
+	ops = append(ops, coord.Put(r.key(), format.WrapJSON(r)))
+	names, size := r.mainFiles()
 	for i, name := range names {
 		ref, err := s.files.StageContent(ctx, name, keys.Slice(int64(i)*size, int64(i+1)*size), format.WrapJSON(r))
 		if err != nil {
@@ -108,34 +102,61 @@ func (s *Spool) takeOverReserves(ctx context.Context, models []*Orphan) (pieces 
 	if !slices.ContainsFunc(models, func(o *Orphan) bool { return o.Withheld }) {
 		return nil, nil
 	}
-	files, err := s.files.Orphans(ctx, ReserveFilePrefix)
+	return s.nameSpanIndexes(ctx, func(r SpanIndex) (place time.Time) {
+		if i := slices.IndexFunc(models, func(o *Orphan) bool { return o.Start.Equal(r.Start) && o.ModelHash == r.ModelHash }); i >= 0 {
+			place = models[i].Place()
+		}
+		return place
+	})
+}
+
+// RecoverSpanIndexes names again the span indexes of some windows that the region has forgotten with etcd's data.
+// The center may still ask them, though their models were delivered and are gone.
+func (s *Spool) RecoverSpanIndexes(ctx context.Context, wanted func(window time.Time) bool) error {
+	chain, err := s.Chain(ctx)
 	if err != nil {
+		return err
+	}
+	pieces, err := s.nameSpanIndexes(ctx, func(r SpanIndex) (place time.Time) {
+		if wanted(r.Start) && regionOf(r.File, ReserveFilePrefix) == s.region && !chain.Remembers(r.Sealer, r.Start.Add(s.window)) {
+			place = r.Start
+		}
+		return place
+	})
+	if len(pieces) == 0 || err != nil {
+		return err
+	}
+	if ok, err := coord.Split(ctx, s.kv, nil, pieces); !ok {
+		return cmp.Or(err, ErrChanged)
+	}
+	return nil
+}
+
+// nameSpanIndexes returns the operations that keep each nameless span index which is whole, is not kept already, and is given a Place.
+func (s *Spool) nameSpanIndexes(ctx context.Context, placeOf func(SpanIndex) time.Time) (pieces [][]coord.Op, _ error) {
+	files, err := s.files.Orphans(ctx, ReserveFilePrefix)
+	if len(files) == 0 || err != nil {
 		return nil, err
 	}
 	kept, err := s.SpanIndexes(ctx)
-	type name struct {
-		start int64
-		hash  string
+	found := map[string]store.Orphan{}
+	for _, f := range files {
+		found[f.Name] = f
 	}
-	wanted := map[name]*Orphan{}
-	for _, o := range models {
-		wanted[name{o.Start.UnixNano(), o.ModelHash}] = o
-	}
-	for _, r := range kept {
-		delete(wanted, name{r.Start.UnixNano(), r.ModelHash})
-	}
-	found := map[string][]coord.Op{} // by SpanIndex.File, for the parts so far
 	for _, f := range files {
 		var r SpanIndex
-		if format.UnwrapJSON(f.Label, &r) != nil {
+		same := func(other SpanIndex) bool { return other.Start.Equal(r.Start) && other.ModelHash == r.ModelHash }
+		if format.UnwrapJSON(f.Label, &r) != nil || r.File != f.Name || slices.ContainsFunc(kept, same) {
 			continue
 		}
-		found[r.File] = append(found[r.File], f.Op())
-		parts, _ := r.parts()
-		if of := (name{r.Start.UnixNano(), r.ModelHash}); wanted[of] != nil && len(found[r.File]) == len(parts) {
-			r.Place = wanted[of].Place()
-			pieces = append(pieces, append(found[r.File], coord.Put(r.key(), format.WrapJSON(r))))
-			delete(wanted, of)
+		var naming []coord.Op
+		for _, file := range r.files() {
+			if o, ok := found[file]; ok {
+				naming = append(naming, o.Op())
+			}
+		}
+		if r.Place = placeOf(r); !r.Place.IsZero() && len(naming) == len(r.files()) {
+			pieces, kept = append(pieces, append(naming, coord.Put(r.key(), format.WrapJSON(r)))), append(kept, r)
 		}
 	}
 	return pieces, err
@@ -234,17 +255,17 @@ func (s *Spool) OpenSpanIndex(ctx context.Context, r SpanIndex) (*model.SpanInde
 }
 
 func (s *Spool) readSpanIndex(ctx context.Context, r SpanIndex, offset, n int64) (all []byte, _ error) {
-	names, size := r.parts()
-	for i, name := range names {
-		from, to := max(offset-int64(i)*size, 0), min(offset+n-int64(i)*size, size)
-		if from >= to {
+	var at int64
+	for _, part := range r.stretches() {
+		from, to := max(offset-at, 0), min(offset+n-at, part.bytes)
+		if at += part.bytes; from >= to {
 			continue
 		}
-		b, err := s.files.ReadAt(ctx, name, from, to-from)
+		b, err := s.files.ReadAt(ctx, part.file, part.offset+from, to-from)
 		if err != nil || to-from == n {
 			return b, s.unlessReplaced(ctx, r, err)
 		}
-		all = append(all, b...)
+		all = append(slices.Grow(all, int(n)-len(all)), b...)
 	}
 	return all, nil
 }
@@ -268,7 +289,7 @@ func (s *Spool) Thinned(ctx context.Context, r SpanIndex, step stitch.Thinning, 
 	}
 	ops := []coord.Op{coord.Put(r.key(), format.WrapJSON(r))}
 	if file != nil {
-		if ops, err = s.stageKeys(ctx, r, file, nil); err != nil {
+		if ops, err = s.stageKeys(ctx, r, file, nil, nil); err != nil {
 			return err
 		}
 		ops = append(ops, r.deletionOfFiles()...)

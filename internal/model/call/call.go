@@ -224,7 +224,10 @@ func (s *Span) MayShareTopic(other *Span) bool {
 }
 
 // Stores reports whether a span deals with a database or a topic. No span answers such a call, as a rule.
-func (s *Span) Stores() bool { return s.Target != None && s.Target != Host && s.Target != Request }
+func (s *Span) Stores() bool { return s.Target.Stores() }
+
+// Stores is Span.Stores.
+func (t Target) Stores() bool { return t != None && t != Host && t != Request }
 
 // MayBePart reports whether a span may be part of a call that another leads.
 func (s *Span) MayBePart() bool { return !s.Kind.Serves() }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"sync"
 
 	"tracefold/internal/base/codec"
 )
@@ -34,6 +35,22 @@ func NewReader(block []byte) *Reader {
 	r := &Reader{}
 	r.Reset(block)
 	return r
+}
+
+var readers = sync.Pool{New: func() any { return new(Reader) }}
+
+// Borrow is NewReader in memory that an earlier reader has given back. A new one has a word for every context
+// of every column, which costs more than a small block does to read.
+func Borrow(block []byte) *Reader {
+	r := readers.Get().(*Reader)
+	r.Reset(block)
+	return r
+}
+
+// Release gives back a reader that was borrowed.
+func (r *Reader) Release() {
+	*r = Reader{contexts: r.contexts}
+	readers.Put(r)
 }
 
 // Reset turns the reader to another block, reusing its memory.

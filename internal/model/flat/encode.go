@@ -21,11 +21,15 @@ var (
 	colCalls   = entropy.NewColumn("flat/calls", 2)
 )
 
+// statuses is how many there are. A cell's tier is written with its status, so earlier files have the first.
+const statuses = 3
+
 // Encode writes the table, with each row's buckets at the scale given.
 func (t *Table) Encode(w *entropy.Writer, scale func(row uint32) int) {
 	order := slices.SortedFunc(maps.Values(t.index), func(i, j uint32) int {
 		a, b := t.Cells[i], t.Cells[j]
-		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Row, b.Row), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Roots, b.Roots))
+		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Row, b.Row), cmp.Compare(a.Status, b.Status),
+			a.tier()-b.tier(), cmp.Compare(a.Roots, b.Roots), cmp.Compare(a.Fragments, b.Fragments))
 	})
 	place, callers := make([]int64, len(order)), make([][]uint32, len(order))
 	for at, cell := range order {
@@ -41,7 +45,7 @@ func (t *Table) Encode(w *entropy.Writer, scale func(row uint32) int) {
 		cell := t.Cells[n]
 		w.Int(colCell.In(1), cell.Window-last.Window)
 		w.Int(colCell.In(2), int64(cell.Row)-int64(last.Row))
-		w.Uint(colCell.In(3+same(cell.Row, last.Row)), uint64(cell.Status))
+		w.Uint(colCell.In(3+same(cell.Row, last.Row)), uint64(cell.Status)+uint64(statuses*cell.tier()))
 		w.Uint(colTops.In(min(bits.Len64(last.Roots), 1)), cell.Roots)
 		w.Uint(colTops.In(2), cell.Fragments)
 		slices.SortFunc(callers[n], func(i, j uint32) int { return cmp.Compare(place[i], place[j]) })
@@ -75,7 +79,9 @@ func Decode(r *entropy.Reader, rows int, old bool) (*Table, error) {
 	t, coder, last := &Table{Calls: map[Call]uint64{}}, group.NewDecoder(r, old), Cell{}
 	for cells := r.Count(colCell); len(t.Cells) < cells && r.Err() == nil; {
 		cell := Cell{Key: Key{Window: last.Window + r.Int(colCell.In(1)), Row: last.Row + uint32(r.Int(colCell.In(2)))}}
-		cell.Status = span.Status(r.Below(colCell.In(3+same(cell.Row, last.Row)), 3))
+		status := r.Below(colCell.In(3+same(cell.Row, last.Row)), 3*statuses)
+		cell.Status = span.Status(status % statuses)
+		cell.setTier(status / statuses)
 		cell.Roots = uint64(r.Below(colTops.In(min(bits.Len64(last.Roots), 1)), math.MaxInt32))
 		cell.Fragments = uint64(r.Below(colTops.In(2), math.MaxInt32))
 		count, from := cell.Roots+cell.Fragments, int64(len(t.Cells))

@@ -24,7 +24,23 @@ type Cell struct {
 	Durations        hist.Histogram // with the buckets of Grid
 	Grid             hist.Grid
 	Roots, Fragments uint64 // the spans that have no parent, and that lack theirs
-	Repeats          bool   // some span has several children in one cell. It is not in the model's file
+	Repeats          bool   // some span has several children in one cell, or a Counted one has lost its parents. It is not in the model's file
+	// Counted spans are of traces that were only counted. Nothing is known of their children, and they are under a parent only
+	// where that can make them nested. So their Fragments are no fragments, but all other spans that have a parent.
+	Counted bool
+	// Loose means that its counted spans may have been nested under ancestors that their shard did not have.
+	Loose bool
+}
+
+// tier is 0 for a cell that is not Counted, 2 for one that is Loose, and 1 for any other.
+func (c *Cell) tier() int { return bit(c.Counted) + bit(c.Loose) }
+
+func (c *Cell) setTier(tier int) { c.Counted, c.Loose = tier > 0, tier > 1 }
+
+// name returns the cell's, given whether it goes with the roots of its key. Counted spans
+// that are under a parent have a cell of their own, so that nested spans keep their own durations.
+func (c *Cell) name(roots bool) cellName {
+	return cellName{c.Key, roots, c.Counted, c.Counted && c.Roots+c.Fragments == 0, c.Loose}
 }
 
 // Call is the spans of one cell whose parents are in another.
@@ -32,7 +48,7 @@ type Call struct{ Parent, Child uint32 }
 
 type cellName struct {
 	Key
-	roots bool
+	roots, counted, linked, loose bool
 }
 
 // Table is cells and the calls between them. The zero value is empty.
@@ -47,19 +63,19 @@ type Table struct {
 
 // Bytes estimates the memory of a table that Add or Merge has filled.
 func (t *Table) Bytes() int64 {
-	const perCell, perCall, perBucket = 112, 32, 16
-	return int64(len(t.Cells)*perCell + len(t.Calls)*perCall + t.room*perBucket)
+	const perCell, perBucket = 112, 16
+	return int64(len(t.Cells)*perCell+t.room*perBucket) + t.CallBytes()
 }
 
-// cell returns the number of the cell of a key's roots, or of its other spans. It adds that if need be.
-func (t *Table) cell(key Key, roots bool) uint32 {
-	n, ok := t.index[cellName{key, roots}]
+// cell returns the number of a cell, which it adds if need be.
+func (t *Table) cell(name cellName) uint32 {
+	n, ok := t.index[name]
 	if !ok {
 		if t.index == nil {
 			t.index, t.Calls = map[cellName]uint32{}, map[Call]uint64{}
 		}
 		n = uint32(len(t.Cells))
-		t.index[cellName{key, roots}], t.Cells = n, append(t.Cells, Cell{Key: key, Grid: hist.Round(hist.FineScale)})
+		t.index[name], t.Cells = n, append(t.Cells, Cell{Key: name.Key, Grid: hist.Round(hist.FineScale), Counted: name.counted, Loose: name.loose})
 	}
 	return n
 }
@@ -102,7 +118,21 @@ func (t *Table) Irregular() []bool {
 
 // Add counts a span with a fine bucket, under its parent's cell or Top. It returns the span's cell.
 func (t *Table) Add(key Key, bucket uint16, parent int32) int32 {
-	n := t.cell(key, parent == root)
+	return t.addSpan(t.cell(cellName{Key: key, roots: parent == root}), bucket, parent)
+}
+
+// AddCounted is Add for a span that is Counted.
+func (t *Table) AddCounted(key Key, bucket uint16, parent int32, loose bool) int32 {
+	return t.addSpan(t.cell(cellName{key, parent == root, true, parent >= 0, loose}), bucket, parent)
+}
+
+// AddCountedTops is AddCounted for some spans that are under no parent.
+func (t *Table) AddCountedTops(key Key, durations hist.Histogram, roots, loose bool) {
+	n := durations.Count()
+	t.add(Cell{Key: key, Durations: durations, Roots: n * uint64(bit(roots)), Fragments: n * uint64(bit(!roots)), Counted: true, Loose: loose}, roots)
+}
+
+func (t *Table) addSpan(n uint32, bucket uint16, parent int32) int32 {
 	cell := &t.Cells[n]
 	before := cap(cell.Durations)
 	cell.Durations = cell.Durations.Add(bucket, 1)
@@ -123,7 +153,7 @@ func (t *Table) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(t.Cells)))
 	for _, cell := range t.Cells {
 		dst = binary.AppendUvarint(binary.AppendVarint(dst, cell.Window), uint64(cell.Row)<<2|uint64(cell.Status))
-		dst = append(dst, byte(bit(cell.Repeats)))
+		dst = append(dst, byte(cell.tier()<<1|bit(cell.Repeats)))
 		dst = cell.Durations.Append(binary.AppendUvarint(binary.AppendUvarint(dst, cell.Roots), cell.Fragments))
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(t.Calls)))
@@ -139,12 +169,14 @@ func (t *Table) Merge(r *codec.Reader, rows []uint32) {
 	unplaced := make([]uint64, len(cells)) // spans that no parent accounts for yet
 	var h hist.Histogram
 	for i := range cells {
-		window, label, repeats, roots, fragments := r.Varint(), r.Uvarint(), r.Byte() == 1, r.Uvarint(), r.Uvarint()
+		window, label, facts, roots, fragments := r.Varint(), r.Uvarint(), r.Byte(), r.Uvarint(), r.Uvarint()
 		if h = hist.Read(r, h); label>>2 >= uint64(len(rows)) || rows[label>>2] == 0 || label&3 == 3 || len(h) == 0 {
 			r.Fail("a bad cell")
 			return
 		}
-		cells[i] = t.add(Cell{Key: Key{window, rows[label>>2] - 1, span.Status(label & 3)}, Durations: h, Roots: roots, Fragments: fragments, Repeats: repeats}, roots > 0)
+		cell := Cell{Key: Key{window, rows[label>>2] - 1, span.Status(label & 3)}, Durations: h, Roots: roots, Fragments: fragments, Repeats: facts&1 == 1}
+		cell.setTier(int(facts >> 1))
+		cells[i] = t.add(cell, roots > 0)
 		unplaced[i] = h.Count() - roots - fragments
 	}
 	for range r.Count() {
@@ -176,6 +208,24 @@ func (t *Table) WithRootsMixed(mixes func(row uint32) bool) *Table {
 	return t.regrouped(func(c *Cell) bool { return c.Roots > 0 && !mixes(c.Row) })
 }
 
+// CallBytes is the part of Bytes that the calls take.
+func (t *Table) CallBytes() int64 {
+	const perCall = 32
+	return int64(len(t.Calls) * perCall)
+}
+
+// OnlyCounted returns a copy of the table without its calls, as if its traces had only been counted. A cell that had a parent is then Loose, and Repeats.
+func (t *Table) OnlyCounted() *Table {
+	out := &Table{}
+	for _, cell := range t.Cells {
+		below := cell.Durations.Count() - cell.Roots
+		unlinked := below > 0 && (!cell.Counted || cell.Fragments < below)
+		cell.Counted, cell.Fragments, cell.Loose, cell.Repeats = true, below, cell.Loose || unlinked, cell.Repeats || unlinked
+		out.add(cell, cell.Roots > 0)
+	}
+	return out
+}
+
 // regrouped returns a copy of the table. change may alter each cell's key, and says whether the cell goes with the roots of that key.
 func (t *Table) regrouped(change func(*Cell) (roots bool)) *Table {
 	out, cells := &Table{}, make([]uint32, len(t.Cells))
@@ -192,7 +242,7 @@ func (t *Table) regrouped(change func(*Cell) (roots bool)) *Table {
 }
 
 func (t *Table) add(more Cell, roots bool) uint32 {
-	n := t.cell(more.Key, roots)
+	n := t.cell(more.name(roots))
 	c := &t.Cells[n]
 	t.room -= cap(c.Durations)
 	c.Durations, c.Roots, c.Fragments, c.Repeats = c.Durations.Merge(more.Durations), c.Roots+more.Roots, c.Fragments+more.Fragments, c.Repeats || more.Repeats

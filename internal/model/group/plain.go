@@ -116,6 +116,20 @@ func list[T any](p *plain, s *[]T, arena *[]T) []T {
 	return *s
 }
 
+// AppendPlainOutline appends only the start of what AppendPlain does, for ReadPlainOutline.
+func (o *Outline) AppendPlainOutline(dst []byte) []byte {
+	p := plain{b: dst}
+	p.outline(o)
+	return p.b
+}
+
+// ReadPlainOutline does not check that the outline makes sense.
+func ReadPlainOutline(r *codec.Reader) *Outline {
+	o := new(Outline)
+	(&plain{r: r}).outline(o)
+	return o
+}
+
 func (p *plain) outline(g *Outline) {
 	number(p, &g.Window)
 	number(p, &g.Pieces)

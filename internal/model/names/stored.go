@@ -231,6 +231,9 @@ func (s *Stored) Decode(service string, usage entropy.Usage) (rows []*span.Row, 
 		return nil, nil, err
 	}
 	d, err := newRowReader(s, usage)
+	if d != nil {
+		defer d.Release()
+	}
 	for i, name := 0, -1; i < s.Ops && err == nil; i++ {
 		kind := s.kinds[i/2] >> (i % 2 * 4) & 15
 		if name += int(bit(kind < sameName)); name < 0 || name >= len(names) || int(kind%sameName) >= Kinds {
@@ -264,7 +267,7 @@ func newRowReader(s *Stored, usage entropy.Usage) (*rowReader, error) {
 	if s.old {
 		return nil, nil
 	}
-	d := &rowReader{Reader: entropy.NewReader(s.block)}
+	d := &rowReader{Reader: entropy.Borrow(s.block)}
 	d.Measure(usage)
 	values, err := text.Decode(s.Values)
 	key := ""

@@ -39,7 +39,7 @@ func (sc *scope) assignAhead() iter.Seq[stretch] {
 			}
 		}()
 		for range min(background.Cores(), 8) {
-			workers.Go(func() { background.Do(func() { work(jobs) }) })
+			workers.Go(func() { background.Last(func() { work(jobs) }) })
 		}
 		var waiting []*job
 		spans := 0

@@ -55,7 +55,7 @@ func (e *engine) assemble(top piece) *Trace {
 		}
 	}
 	if e.trace.Fragment {
-		e.trace.Spans[0].Parent, e.trace.Spans[0].Fragment = stitch.Mix(e.seed-1)|1, true
+		e.trace.Spans[0].Parent, e.trace.Spans[0].Fragment = stitch.Mix(e.seed-1)|1, !e.trace.Spans[0].CountedOnly
 		e.trace.Spans[0].Coarsened = e.trace.Spans[0].Coarsened || e.unsure(top)
 	}
 	e.trace.ID = e.idOf(top)
@@ -144,5 +144,5 @@ func (e *engine) addSpan(src *source, f fact, s span.Span) {
 		}
 	}
 	s.End += s.Start
-	e.trace.Spans, e.facts = append(e.trace.Spans, Span{Span: s, Region: src.Region, Coarsened: f.op.coarsened || f.flat != nil}), append(e.facts, f)
+	e.trace.Spans, e.facts = append(e.trace.Spans, Span{Span: s, Region: src.Region, Coarsened: f.op.coarsened || f.flat != nil, CountedOnly: f.flat != nil && f.flat.Counted}), append(e.facts, f)
 }

@@ -65,7 +65,9 @@ func newFlatForest(t *flat.Table) *flatForest {
 	for i := range f.cells {
 		cell, total := &f.cells[i], uint64(0)
 		cell.Cell = &t.Cells[i]
-		f.alike[cell.class()] = append(f.alike[cell.class()], cell)
+		if !cell.Counted { // which has no values
+			f.alike[cell.class()] = append(f.alike[cell.class()], cell)
+		}
 		for _, b := range cell.Durations {
 			total += b.Count
 			cell.below = append(cell.below, total)

@@ -15,11 +15,12 @@ import (
 
 // The attributes that mark regenerated spans.
 const (
-	KeySynthetic = "tracefold.synthetic" // on every resource
-	KeyCoarsened = "tracefold.coarsened" // see Span.Coarsened
-	KeyUnpaired  = "tracefold.unpaired"  // see Span.Unpaired
-	KeyFragment  = "tracefold.fragment"  // on a top span whose parent no model holds
-	KeyRegion    = "tracefold.region"    // on every resource: the region that received the spans
+	KeySynthetic   = "tracefold.synthetic"    // on every resource
+	KeyCoarsened   = "tracefold.coarsened"    // see Span.Coarsened
+	KeyUnpaired    = "tracefold.unpaired"     // see Span.Unpaired
+	KeyFragment    = "tracefold.fragment"     // on a top span whose parent no model holds
+	KeyCountedOnly = "tracefold.counted_only" // see Span.CountedOnly
+	KeyRegion      = "tracefold.region"       // on every resource: the region that received the spans
 	// KeyCloudRegion is KeyRegion too, on a resource that was sent without it.
 	KeyCloudRegion = values.KeyCloudRegion
 
@@ -116,10 +117,11 @@ type scopeID struct {
 }
 
 var (
-	synthetic = span.NewPair(KeySynthetic, span.TypeBool, "\x01")
-	coarsened = span.NewPair(KeyCoarsened, span.TypeBool, "\x01")
-	unpaired  = span.NewPair(KeyUnpaired, span.TypeBool, "\x01")
-	fragment  = span.NewPair(KeyFragment, span.TypeBool, "\x01")
+	synthetic   = span.NewPair(KeySynthetic, span.TypeBool, "\x01")
+	coarsened   = span.NewPair(KeyCoarsened, span.TypeBool, "\x01")
+	unpaired    = span.NewPair(KeyUnpaired, span.TypeBool, "\x01")
+	countedOnly = span.NewPair(KeyCountedOnly, span.TypeBool, "\x01")
+	fragment    = span.NewPair(KeyFragment, span.TypeBool, "\x01")
 )
 
 // split sets p to the parts of a span. It turns back into a scope, events and a status message what intake made attributes of.
@@ -170,6 +172,9 @@ func (p *parts) split(s *Span, randomness string) {
 	}
 	if s.Unpaired {
 		p.attributes.put(unpaired)
+	}
+	if s.CountedOnly {
+		p.attributes.put(countedOnly)
 	}
 	if s.Fragment {
 		p.attributes.put(fragment)

@@ -78,7 +78,9 @@ type Span struct {
 	Coarsened bool // the model gave up something of its row, of its service's traces, or of its own tree
 	Unpaired  bool // it may have values that no real span had together; or it begins a region's part of a Trace that is Unpaired and crosses regions
 	Fragment  bool // no source holds its parent
-	OnTime    bool // it ends within a model.Tick of the real span that it stands for. Any other is only sure to be in its window
+	// CountedOnly means that its real trace was only counted. It has its row, status and duration, and lacks its other values and relatives.
+	CountedOnly bool
+	OnTime      bool // it ends within a model.Tick of the real span that it stands for. Any other is only sure to be in its window
 }
 
 // Trace is a regenerated tree, and any fragments that lost their way to it. A parent comes before its children.

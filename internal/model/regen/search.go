@@ -174,6 +174,9 @@ func (sc *scope) flatTops() (tops []stretch) {
 	wanted := make([]bool, len(f.cells))
 	for _, i := range f.order {
 		row := &f.cells[i]
+		if row.Counted && (sc.Limit > 0 || sc.Match != nil) { // it is no example of a trace, and would match by what it lacks
+			continue
+		}
 		wanted[i] = slices.ContainsFunc(row.outputs, func(c flatCall) bool { return wanted[c.child] }) ||
 			sc.wantsOp(row.Row, row.Status, row.Window) &&
 				slices.ContainsFunc(row.Durations, func(b hist.Bucket) bool { return sc.wantsBucket(b.Index, row.Grid) }) &&

@@ -272,6 +272,9 @@ func (e *engine) recipientOf(i int) recipient {
 	if f.assigned != nil {
 		return e.recipient(f.assigned, int32(f.place))
 	}
+	if f.flat.Counted {
+		return recipient{valueSet: f.op.table().Assign(-1, nil, nil, nil), class: -1}
+	}
 	if f.flat.recipients == nil {
 		f.op.source.flat.findFlatRecipients(f.op, f.flat.class())
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 )
@@ -140,6 +141,15 @@ func (s *Sets) Pairs(of Set) []Pair {
 	return s.pairs[s.sets[of].from:s.sets[of].to]
 }
 
+// Prefetch begins to load what Pairs will need of the sets that follow the first in a list.
+func (s *Sets) Prefetch(list []Set) {
+	const ahead = 8
+	if len(list) > 2*ahead && list[ahead] != 0 {
+		prefetch.At(s.sets, int(list[2*ahead]))
+		prefetch.At(s.pairs, int(s.sets[list[ahead]].from))
+	}
+}
+
 // Reset forgets all sets.
 func (s *Sets) Reset() { s.sets, s.pairs = s.sets[:0], s.pairs[:0] }
 
@@ -158,7 +168,10 @@ func (s *Sets) number(hash uint64, pairs []Pair) Set {
 // Merge adds the sets of another, and returns the number that each has here, in the memory of buf.
 func (s *Sets) Merge(buf []Set, other *Sets) []Set {
 	buf = append(buf[:0], 0)
+	s.numbers.Grow(len(other.sets))
 	for i := 1; i < len(other.sets); i++ {
+		const ahead = 12
+		s.numbers.Prefetch(other.sets[min(i+ahead, len(other.sets)-1)].hash)
 		buf = append(buf, s.number(other.sets[i].hash, other.Pairs(Set(i))))
 	}
 	return buf

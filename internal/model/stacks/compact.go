@@ -1,8 +1,8 @@
 package stacks
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -57,6 +57,8 @@ type Meta struct {
 	SampleTypes SampleTypes
 	// Spent is shared by the profiles of one request. It is nil for a profile on its own.
 	Spent *Spent
+	// TotalsOnly leaves the stacks out of the Body. Its Fingerprint stays the same.
+	TotalsOnly bool
 
 	dropOperations bool
 }
@@ -94,18 +96,30 @@ type Compacted struct {
 	HasOperations bool
 }
 
-var bodyFormat = codec.Format{Name: "profile record", Magic: "TFpr", Version: 3, Oldest: 1}
+// A body with only totals is of version 4, and has its Content after its service. Any other stays as it was, since the digests of requests cover it.
+var (
+	bodyFormat  = codec.Format{Name: "profile record", Magic: "TFpr", Version: 4, Oldest: 1}
+	wholeFormat = codec.Format{Name: bodyFormat.Name, Magic: bodyFormat.Magic, Version: 3}
+)
+
+// HasOnlyTotals reports whether a Compacted's Body was made with Meta.TotalsOnly.
+func HasOnlyTotals(body []byte) bool {
+	_, err := bodyFormat.Unwrap(body)
+	return err == nil && codec.VersionOf(body) == bodyFormat.Version
+}
 
 // record writes Compacteds, and reuses its memory.
 type record struct {
 	service, version string
 	body, draft      []byte
+	totalsOnly       bool
+	content          uint64 // if it is
 }
 
 func (r *record) begin(meta Meta) {
 	r.service = span.Shorten(meta.service(), span.MaxKeyBytes)
 	r.version = span.Shorten(meta.version(), span.MaxDimensionBytes)
-	r.body = codec.AppendBytes(r.body[:0], r.service)
+	r.body, r.totalsOnly, r.content = r.body[:0], meta.TotalsOnly, 0
 }
 
 // add adds the builder's stacks as one profile of a type, or a part of one.
@@ -113,13 +127,28 @@ func (r *record) add(typ string, part Part, b *builder) {
 	if b.profiles = 1; part == SamplesOnly {
 		b.profiles = 0
 	}
-	r.draft, _ = b.appendDraft(r.draft[:0])
-	r.body = appendEntry(r.body, Key{Type: typ, Part: part, Version: r.version}, b.nanos, r.draft)
+	key := Key{Type: typ, Part: part, Version: r.version}
+	if !r.totalsOnly || b.mayNeedPruning() {
+		r.draft, _ = b.appendDraft(r.draft[:0])
+	}
+	if r.totalsOnly {
+		if b.mayNeedPruning() { // the content is that of what is left
+			r.content += sumOf(key, r.draft)
+		} else {
+			r.content += b.sum(key, b.bareNames())
+		}
+		r.draft, _ = appendDraftOf(r.draft[:0], stackless(b.profiles, total{b.nanos, b.samples}))
+	}
+	r.body = appendEntry(r.body, key, b.nanos, r.draft)
 }
 
 func (r *record) finish(end int64) Compacted {
-	r.draft = bodyFormat.Wrap(r.draft[:0], r.body)
-	return Compacted{Body: bytes.Clone(r.draft), Service: r.service, End: end}
+	format, head := wholeFormat, codec.AppendBytes(r.draft[:0], r.service)
+	if r.totalsOnly {
+		format, head = bodyFormat, binary.LittleEndian.AppendUint64(head, r.content)
+	}
+	r.draft = head
+	return Compacted{Body: format.Join(head, r.body), Service: r.service, End: end}
 }
 
 // ServiceOf returns the service of a Compacted's Body.
@@ -156,7 +185,10 @@ func entriesOf(body []byte) (*codec.Reader, error) {
 		return nil, err
 	}
 	r := codec.NewReader(b)
-	if r.Bytes(); codec.VersionOf(body) > 1 {
+	if r.Bytes(); codec.VersionOf(body) == bodyFormat.Version {
+		r.Uint64()
+	}
+	if codec.VersionOf(body) > 1 {
 		return r, r.Err()
 	}
 	var entries []byte

@@ -32,6 +32,13 @@ func ContentOf(body []byte) Content {
 		return Content{}
 	}
 	c := Content{known: true}
+	if codec.VersionOf(body) == bodyFormat.Version {
+		whole, _ := bodyFormat.Unwrap(body) // as entriesOf has done
+		r = codec.NewReader(whole)
+		r.Bytes()
+		c.sum = r.Uint64()
+		return c
+	}
 	for r.Len() > 0 && r.Err() == nil {
 		key, _, draft := readEntry(r)
 		c.sum += sumOf(key, draft)
@@ -61,16 +68,37 @@ func sumOf(key Key, draft []byte) uint64 {
 	if b.addDraft(draft) != nil {
 		return 0
 	}
+	return b.sum(key, b.names)
+}
+
+// bareNames returns the builder's names as addBareNames would read them from its draft.
+func (b *builder) bareNames() []string {
+	names := make([]string, len(b.names))
+	for i, name := range b.names {
+		names[i] = bareName(name, b.raw)
+	}
+	return names
+}
+
+func bareName(name string, raw bool) string {
+	if name = nameOf(name); raw {
+		return normalize(name)
+	}
+	return name
+}
+
+// sum is sumOf for the builder's own stacks, under some names.
+func (b *builder) sum(key Key, names []string) uint64 {
 	b.hashes = reuse.Resize(b.hashes, len(b.vertices))
 	paths := b.hashes
 	paths[0] = xxh3.HashString(key.Type)
 	sum := b.samples * (paths[0]>>1 | 1)
 	for i := 0; i < len(b.vertices) && key.Part != SamplesOnly; i++ {
 		v := &b.vertices[i]
-		if i > 0 && isOperation(b.names[v.fn]) {
+		if i > 0 && isOperation(names[v.fn]) {
 			paths[i] = paths[v.parent]
 		} else if i > 0 {
-			paths[i] = xxh3.HashStringSeed(startOf(b.names[v.fn]), paths[v.parent])
+			paths[i] = xxh3.HashStringSeed(startOf(names[v.fn]), paths[v.parent])
 		}
 		sum += (v.self + v.pruned) * (paths[i] | 1)
 	}
@@ -81,11 +109,7 @@ func sumOf(key Key, draft []byte) uint64 {
 func (b *builder) addBareNames(text string, ends []uint32, raw bool) []uint32 {
 	b.rank = reuse.Resize(b.rank, len(ends)-1)
 	for i := range b.rank {
-		name := nameOf(text[ends[i]:ends[i+1]])
-		if raw {
-			name = normalize(name)
-		}
-		b.names, b.rank[i] = append(b.names, name), uint32(i)
+		b.names, b.rank[i] = append(b.names, bareName(text[ends[i]:ends[i+1]], raw)), uint32(i)
 	}
 	return b.rank
 }

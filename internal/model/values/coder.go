@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
-	"sync"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
@@ -42,6 +41,8 @@ type coder struct {
 	trees  *treeReader
 	forest Trees
 	words  *Words // when reading
+
+	arena arena // likewise
 
 	lastDerived uint64 // a bit for each column that was derived in the last class that had it
 
@@ -113,7 +114,12 @@ func (c *coder) near(col entropy.Column, v, guess, least, most int64) int64 {
 
 // each codes the length of a list, and calls fn for each element. A reader's are zero at first.
 func each[T any](c *coder, col entropy.Column, list *[]T, fn func(i int, v *T)) {
-	for i, n := 0, c.count(col, len(*list)); i < n && c.ok(); i++ {
+	n := c.count(col, len(*list))
+	if c.r != nil {
+		const trusted = 1 << 12 // as a damaged block may say any number
+		*list = slices.Grow(*list, min(n, trusted))
+	}
+	for i := 0; i < n && c.ok(); i++ {
 		if c.r != nil {
 			*list = append(*list, *new(T))
 		}
@@ -133,13 +139,10 @@ func (t *Table) encode() (p parts) {
 	return p
 }
 
-var readers = sync.Pool{New: func() any { return entropy.NewReader(nil) }}
-
 // read reads one part of a block.
 func (c *coder) read(part []byte, usage entropy.Usage, fn func()) error {
-	c.r = readers.Get().(*entropy.Reader)
-	defer readers.Put(c.r)
-	c.r.Reset(part)
+	c.r = entropy.Borrow(part)
+	defer c.r.Release()
 	c.r.Measure(usage)
 	fn()
 	return cmp.Or(c.err(), c.other.err())
@@ -183,10 +186,8 @@ func Decode(block []byte, d Dialect, words *Words, usage entropy.Usage) (*Table,
 		return nil, cmp.Or(err, ErrLeftOut)
 	}
 	if !d.Plain {
-		c.other.r = readers.Get().(*entropy.Reader)
-		defer readers.Put(c.other.r)
-		c.other.r.Reset(p.derived)
-		c.other.r.Measure(nil)
+		c.other.r = entropy.Borrow(p.derived)
+		defer c.other.r.Release()
 	}
 	if err := c.decode(p, usage); err != nil {
 		return nil, err
@@ -256,7 +257,7 @@ func (c *coder) layout(l *Layout) {
 		}
 		room, n := math.MaxInt32, len(class.bands)
 		if n = 1 + c.below(colBands.In(bit(class.status == span.StatusError)), n-1, MaxBands); c.r != nil {
-			class.bands = make([]band, n)
+			class.bands = c.arena.bands.Zeroed(n)
 		}
 		for j := range class.bands {
 			b, before := &class.bands[j], band{}
@@ -471,7 +472,9 @@ func (c *coder) class(number int) {
 	n, factors := class.spans(), 0
 	// A class's size, and whether its first columns were joined, say much about the rest.
 	context := min((bits.Len32(n)-1)/2, 3) * 3
-	set = c.set(set)
+	if set = c.set(set); c.r != nil {
+		c.arena.beginClass(class)
+	}
 	if c.derivedColumns(class, set); c.trees != nil && class.derived != 0 {
 		if all := c.forest.Occupants; number < len(all) && (len(all[number]) == int(n) || !class.varies && len(all[number]) > 0) {
 			c.trees.turnTo(all[number])
@@ -497,20 +500,25 @@ func (c *coder) class(number int) {
 			}
 		case form == formOwn:
 			if factors, context = factors+1, context-context%3+1+bit(factors > 0); c.r != nil {
-				class.factors = append(class.factors, factor{columns: []int{column}})
+				c.arena.addFactor(class, column)
 			}
 		case c.r != nil:
 			class.factors[form-formJoin].columns = append(class.factors[form-formJoin].columns, column)
 		}
 	}
-	if c.r != nil && class.varies != (factors > 0) {
-		c.r.Fail("a class without factors")
+	if c.r != nil {
+		if c.arena.keepClass(class); class.varies != (factors > 0) {
+			c.r.Fail("a class without factors")
+		}
 	}
 	for i := 0; i < factors && c.ok(); i++ {
 		f := &class.factors[i]
+		if c.r != nil {
+			c.arena.beginFactor(f)
+		}
 		c.factor(class, f, n)
 		if c.r != nil && c.ok() {
-			c.t.stack(f)
+			c.arena.keepFactor(c.t, f)
 			f.shuffle = c.t.columns[f.columns[0]].shuffle(n, 0)
 		}
 		if len(f.subsets) > 1 && len(class.bands) > 1 {

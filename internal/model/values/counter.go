@@ -98,6 +98,29 @@ func (c *counter) countKeys(keys []uint32, size int) group {
 	return group{counts: counts[:n], keys: found[:n]}
 }
 
+// pairs is distinct for two columns whose values are below some bounds. Most such pairs need no hash.
+func (c *counter) pairs(left, right []uint32, leftBound, rightBound, limit int) group {
+	if leftBound*rightBound > len(c.byKey) {
+		return c.distinct([][]uint32{left, right}, limit)
+	}
+	key := func(i uint32) uint16 { return uint16(left[i]*uint32(rightBound) + right[i]) }
+	firsts, n := c.room.Take(min(len(left), leftBound*rightBound)+1), 0
+	for i := range uint32(len(left)) {
+		count := &c.byKey[key(i)]
+		firsts[n] = i
+		n += bit(*count == 0)
+		*count++
+	}
+	g := group{counts: c.room.Take(n), firsts: firsts[:n]}
+	for at, i := range g.firsts {
+		g.counts[at], c.byKey[key(i)] = c.byKey[key(i)], 0
+	}
+	if n > limit {
+		return group{}
+	}
+	return g
+}
+
 // distinct counts the combinations of any columns by their hashes. It gives up as soon as they are more than limit.
 func (c *counter) distinct(columns [][]uint32, limit int) group {
 	n := len(columns[0])

@@ -88,14 +88,15 @@ func (c *coder) derivedValue(column int, v uint32) uint32 {
 
 // derivedTuples codes the n spans of a factor whose first few columns are derived: the tuples of those, and then how each divides among the others.
 func (c *coder) derivedTuples(f *factor, few int, n uint32) {
-	lead, width := factor{columns: f.columns[:few]}, len(f.columns)
+	lead, width := &c.arena.lead, len(f.columns)
+	lead.columns, lead.values, lead.counts = f.columns[:few], lead.values[:0], lead.counts[:0]
 	switch {
 	case c.trees != nil:
 		c.trees.counter.room.Reset()
-		lead = c.trees.count(lead.columns)
-		lead.counts, lead.values = slices.Clone(lead.counts), slices.Clone(lead.values)
+		counted := c.trees.count(lead.columns)
+		lead.counts, lead.values = append(lead.counts, counted.counts...), append(lead.values, counted.values...)
 	case few == width:
-		lead = *f
+		lead = f
 	default:
 		for tuple, count := range f.counts {
 			if tuple == 0 || !slices.Equal(f.tuple(tuple)[:few], f.tuple(tuple - 1)[:few]) {
@@ -105,9 +106,11 @@ func (c *coder) derivedTuples(f *factor, few int, n uint32) {
 		}
 	}
 	c.turn()
-	c.tuples(&lead, 0, 0, len(lead.counts), n)
+	c.tuples(lead, 0, 0, len(lead.counts), n)
 	if c.turn(); few == width {
-		f.values, f.counts = lead.values, lead.counts
+		if lead != f {
+			f.values, f.counts = append(f.values, lead.values...), append(f.counts, lead.counts...)
+		}
 		return
 	}
 	for tuple, from, to := 0, 0, 0; tuple < len(lead.counts) && c.ok(); tuple, from = tuple+1, to {

@@ -69,6 +69,7 @@ type fitOptions struct {
 	shards, names int
 	memory, timed int64
 	budget        model.Budget
+	warm          bool // the shards have had the same traces in the window before
 }
 
 // fitted is a model of some traces.
@@ -83,13 +84,20 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 	var parts [][model.Ranges][]byte
 	for shard := range max(o.shards, 1) {
 		f := model.NewFitter(cfg)
-		for i := shard; i < len(traces); i += max(o.shards, 1) {
-			for j := range traces[i] {
-				traces[i][j].Derive()
+		window := func() [model.Ranges][]byte {
+			for i := shard; i < len(traces); i += max(o.shards, 1) {
+				for j := range traces[i] {
+					traces[i][j].Derive()
+				}
+				f.AddTrace(span.TraceID{byte(i), byte(i >> 8), byte(i >> 16)}, traces[i])
 			}
-			f.AddTrace(span.TraceID{byte(i), byte(i >> 8), byte(i >> 16)}, traces[i])
+			return f.Seal()
 		}
-		parts = append(parts, f.Seal())
+		if o.warm {
+			window()
+			f = f.Next()
+		}
+		parts = append(parts, window())
 	}
 	o.budget.NoShared = o.budget.NoShared || noShared
 	file, err := model.Finish(cfg, o.budget, parts...)

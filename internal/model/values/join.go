@@ -206,7 +206,7 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 // It looks at all spans, so it holds however few they are, and for a rare caller. ofCaller has each caller's spans.
 func (b *builder) goesWithCaller(col cells, callers, ofCaller []uint32, traces int) bool {
 	n := len(callers)
-	pairs := b.distinct([][]uint32{col.values, callers}, min(n, 2*(len(b.t.columns[col.column].values)+len(ofCaller))))
+	pairs := b.pairs(col.values, callers, len(b.t.columns[col.column].values), len(ofCaller), min(n, 2*(len(b.t.columns[col.column].values)+len(ofCaller))))
 	ofValue, once := b.room.Zeroed(pairs.size()), 0
 	b.seen.Reset(pairs.size())
 	for i, first := range pairs.firsts {

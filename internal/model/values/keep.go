@@ -87,10 +87,31 @@ func (b *builder) keeps(k *key, named []uint32, p policy) (n int) {
 	return n
 }
 
+// mostlyInTrees returns, if the service has more keys than columns, those whose values the trees have for most of their uses.
+// Only a key with a column of its own can follow the trees, so those come first.
+func (b *builder) mostlyInTrees() map[*key]bool {
+	if len(b.usedKeys) <= maxColumns-bundles {
+		return nil
+	}
+	uses, mostly := map[*key]uint64{}, map[*key]bool{}
+	for i := range b.rows {
+		for _, s := range b.rows[i].segments {
+			for _, a := range s.attrs {
+				if k := b.keys[a.key]; a.shared {
+					uses[k] += uint64(s.spans)
+					mostly[k] = 2*uses[k] > k.uses
+				}
+			}
+		}
+	}
+	return mostly
+}
+
 // number decides which values are kept, and gives the table its keys, pairs and columns.
 func (b *builder) number(c *Counted) {
+	inTrees := b.mostlyInTrees()
 	slices.SortFunc(b.usedKeys, func(x, y *key) int {
-		return cmp.Or(cmp.Compare(y.uses, x.uses), strings.Compare(x.name, y.name), bit(x.resource)-bit(y.resource))
+		return cmp.Or(bit(inTrees[y])-bit(inTrees[x]), cmp.Compare(y.uses, x.uses), strings.Compare(x.name, y.name), bit(x.resource)-bit(y.resource))
 	})
 	columns := bundles
 	for _, k := range b.usedKeys {

@@ -67,6 +67,7 @@ type factor struct {
 type subset struct {
 	causes uint16
 	spans  uint32
+	size   int // its number of tuples
 	// Only a reader has these.
 	tuples []int32
 	ends   []uint32 // the spans of each tuple and of those before it
@@ -270,7 +271,7 @@ func (t *Table) subset(f *factor, subsets []subset) []subset {
 		if at == len(subsets) || subsets[at].causes != causes {
 			subsets = slices.Insert(subsets, at, subset{causes: causes})
 		}
-		subsets[at].spans += n
+		subsets[at].spans, subsets[at].size = subsets[at].spans+n, subsets[at].size+1
 	}
 	return subsets
 }
@@ -279,12 +280,8 @@ func findSubset(subsets []subset, causes uint16) int {
 	return sort.Search(len(subsets), func(i int) bool { return subsets[i].causes >= causes })
 }
 
-// stack sorts a factor's tuples into subsets.
+// stack sorts a factor's tuples into its subsets.
 func (t *Table) stack(f *factor) {
-	f.subsets = t.subset(f, nil)
-	if len(f.subsets) == 1 {
-		f.subsets[0].tuples, f.subsets[0].ends = make([]int32, 0, len(f.counts)), make([]uint32, 0, len(f.counts))
-	}
 	for tuple, n := range f.counts {
 		p := &f.subsets[findSubset(f.subsets, t.causesOf(f, tuple))]
 		if len(p.ends) > 0 {

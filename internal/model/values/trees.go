@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/shared"
 )
@@ -117,30 +118,34 @@ func (r *treeReader) begin(t *Table, sets *shared.Sets) {
 	}
 	r.table, r.sets, r.shared, r.met = t, sets, 1<<resourceColumn, r.met[:0]
 	r.rowOf, r.rows = reuse.Extend(r.rowOf, sets.Len()), append(r.rows[:0], 0)
-
 }
 
 // end lets go of the model's memory.
 func (r *treeReader) end() { r.table, r.sets, r.occupants = nil, nil, nil }
 
-// turnTo makes a class the one at hand.
+// turnTo makes a class the one at hand. A model has millions of sets, so each look-up misses the cache unless it is begun early.
 func (r *treeReader) turnTo(occupants []Occupant) {
+	const ahead = 16
 	r.occupants, r.starts, r.read = occupants, reuse.Resize(r.starts, len(occupants)), 0
+	known, from, width := len(r.met), len(r.rows), len(r.table.columns)
+	end := from
 	for i := range occupants {
+		if i+ahead < len(occupants) {
+			prefetch.At(r.rowOf, int(occupants[i+ahead].Set))
+		}
 		set := occupants[i].Set
 		if r.rowOf[set] == 0 {
-			r.addRow(set)
+			r.rowOf[set], r.met, end = uint32(end), append(r.met, set), end+width
 		}
 		r.starts[i] = r.rowOf[set]
 	}
-}
-
-func (r *treeReader) addRow(set shared.Set) {
-	from := len(r.rows)
-	r.rowOf[set], r.met, r.rows = uint32(from), append(r.met, set), reuse.Extend(reuse.Reserve(r.rows, maxColumns), from+len(r.table.columns))
-	for _, p := range r.sets.Pairs(set) {
-		column, v := r.table.find(p.Key, p.Value)
-		r.rows[from+column], r.shared = v, r.shared|1<<column
+	r.rows = reuse.Extend(reuse.Reserve(r.rows, end-from), end)
+	for sets := r.met[known:]; len(sets) > 0; sets, from = sets[1:], from+width {
+		r.sets.Prefetch(sets)
+		for _, p := range r.sets.Pairs(sets[0]) {
+			column, v := r.table.find(p.Key, p.Value)
+			r.rows[from+column], r.shared = v, r.shared|1<<column
+		}
 	}
 }
 

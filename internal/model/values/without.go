@@ -8,6 +8,8 @@ import (
 
 	"github.com/VictoriaMetrics/easyproto"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
 	"tracefold/internal/span"
 	"tracefold/internal/span/redact"
 )
@@ -18,6 +20,9 @@ func dropped(p *span.Pair, keys []string) int {
 		return Tag{Key: key}.names(p.Key) || p.Type == span.TypeOther && strings.Contains(p.Value, key) && nests([]byte(p.Value), key)
 	})
 }
+
+// IsDropped reports whether a key, as a model spells it, is one of some keys. A model gives a scope's keys a prefix, and shortens long ones.
+func IsDropped(key string, keys []string) bool { return dropped(&span.Pair{Key: key}, keys) >= 0 }
 
 // OTLP's field numbers, of an AnyValue, of a list and of a KeyValue.
 const textField, arrayField, mapField, itemsField, keyField, valueField = 1, 5, 6, 1, 1, 2
@@ -109,6 +114,28 @@ func placeholder(p *span.Pair, keys []string) *span.Pair {
 		return span.NewOpaquePair(fmt.Sprint("tracefold.dropped.", at+1), span.TypeString)
 	}
 	return span.NewOpaquePair(p.Key, p.Type)
+}
+
+// Blanked returns a pair without any credential that an earlier release let in.
+func Blanked(p *span.Pair) *span.Pair { return cmp.Or(withoutCredentials(p), p) }
+
+// HideText returns what stands for a key and the Text of its value if those have one of some keys, and else nil.
+// The text does not say whether it was a list or a map, so any that may have been one with such a key counts.
+func HideText(key, text string, keys []string) *span.Pair {
+	if p := span.NewOpaquePair(key, span.TypeString); dropped(p, keys) >= 0 {
+		return placeholder(p, keys)
+	}
+	if !strings.HasPrefix(text, "{") && !strings.HasPrefix(text, "[") {
+		return nil
+	}
+	for _, inner := range keys {
+		one := pcommon.NewValueMap()
+		one.Map().PutEmpty(inner)
+		if quoted := strings.TrimSuffix(strings.TrimPrefix(one.AsString(), "{"), "null}"); strings.Contains(text, quoted) {
+			return span.NewOpaquePair(key, span.TypeOther)
+		}
+	}
+	return nil
 }
 
 // Without returns the words with placeholders for some keys and their values. Each keeps its number,

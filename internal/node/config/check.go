@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"tracefold/internal/model"
@@ -79,6 +81,7 @@ func (n Node) Check() error {
 	for key, age := range n.ages() {
 		p.need(age == 0 || age >= time.Second, "%s is %s: give an age, such as 168h for a week", key, age)
 	}
+	p.need(n.Bucket == "" || isBucket(n.Bucket), "bucket must be a URL like https://HOST/NAME, without keys in it")
 	p.need(n.Grace >= 0 && n.Grace <= 5*time.Minute, "grace is %s: use 0s to 5m", n.Grace)
 
 	p.address("http", n.HTTP)
@@ -88,6 +91,7 @@ func (n Node) Check() error {
 		p.address("otlp_grpc", n.OTLPGRPC)
 		p.name("region", n.Region)
 		p.need(!n.HasRoles(), "sign_in and viewer_token_file do nothing on an edge: give them to every center node")
+		p.need(n.RemoteWrite.URL == "" && len(n.Alertmanager.URLs) == 0, "remote_write and alertmanager do nothing on an edge: give them to every center node")
 		p.need(len(n.Centers) > 0, "centers is empty: list the centers' link addresses")
 		for _, addr := range n.Centers {
 			p.address("an entry of centers", addr)
@@ -101,6 +105,8 @@ func (n Node) Check() error {
 	case pki.Center:
 		p.address("link", n.Link)
 		p.signIn(n.SignIn)
+		p.remoteWrite(n.RemoteWrite)
+		p.alertmanager(n.Alertmanager)
 		p.need(len(n.DropKeys) == 0, "drop_keys does nothing on a center: give it to every edge")
 	default:
 		p.need(false, "role is %q: use edge or center", n.Role)
@@ -128,5 +134,13 @@ func CheckSharedName(name string) error {
 
 // ages returns the settings for retention, by key.
 func (n Node) ages() map[string]time.Duration {
-	return map[string]time.Duration{"retain_models": n.RetainModels, "retain_sums": n.RetainSums}
+	return map[string]time.Duration{
+		"retain_models": n.RetainModels, "retain_sums": n.RetainSums, "retain_details": n.RetainDetails,
+		"retain_by_window": n.RetainByWindow, "retain_by_ten_minutes": n.RetainByTenMinutes, "retain_by_hour": n.RetainByHour,
+	}
+}
+
+func isBucket(address string) bool {
+	u, err := url.Parse(address)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil && u.RawQuery == "" && strings.Trim(u.Path, "/") != ""
 }

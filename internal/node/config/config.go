@@ -111,7 +111,7 @@ type Node struct {
 	// The sample of real traces keeps at most one in so many, rounded up to a power of two. A negative number turns it off.
 	// Default: [supply.DefaultOneIn].
 	SampleOneIn int `yaml:"sample_one_in,omitempty" role:"edge"`
-	// Slows the shards to so many bytes of records a second, to rehearse overload.
+	// Slows the shards to so many bytes of records a second, or 2.5 times that if they only count them, to rehearse overload.
 	ShardRate Bytes `yaml:"shard_rate,omitempty" role:"edge"`
 
 	// The `host:port` to which regions deliver.
@@ -119,11 +119,25 @@ type Node struct {
 	// Regions to show even before they report.
 	Regions []string `yaml:"regions,omitempty" role:"center"`
 	// How long models and real traces are kept.
-	// Default: `[h center.defaultRetainModels]`.
+	// Default: `[h ledger.keepModels]`.
 	RetainModels time.Duration `yaml:"retain_models,omitempty" role:"center"`
 	// How long sums are kept.
-	// Default: `[h center.defaultRetainSums]`.
+	// Default: `[h ledger.keepHistory]`.
 	RetainSums time.Duration `yaml:"retain_sums,omitempty" role:"center"`
+	// How long profiles and counts by attribute value are kept.
+	// Default: `[h ledger.keepHistory]`, or `retain_models` if that is set.
+	RetainDetails time.Duration `yaml:"retain_details,omitempty" role:"center"`
+	// How long sums are kept for each window.
+	// Default: `[h ledger.keepByWindow]`, or `retain_sums` if that is set.
+	RetainByWindow time.Duration `yaml:"retain_by_window,omitempty" role:"center"`
+	// How long sums are kept in steps of ten minutes.
+	// Default: `[h ledger.keepTenMinuteSteps]`.
+	RetainByTenMinutes time.Duration `yaml:"retain_by_ten_minutes,omitempty" role:"center"`
+	// How long sums are kept in steps of an hour.
+	// Default: `[h ledger.keepHourlySteps]`.
+	RetainByHour time.Duration `yaml:"retain_by_hour,omitempty" role:"center"`
+	// An S3-compatible bucket for history, as `https://HOST/NAME` with an optional `/PREFIX`.
+	Bucket string `yaml:"bucket,omitempty" role:"center"`
 	// If a model cannot be decoded, show its window as lost and go on. Otherwise its region makes the model again,
 	// or waits if the raw data is gone.
 	// Default: `false`.
@@ -134,6 +148,13 @@ type Node struct {
 	// A file of tokens that reach no real trace.
 	ViewerTokenFile string `yaml:"viewer_token_file,omitempty" role:"center"`
 	ViewerToken     string `yaml:"-"` // what Load read there
+
+	// A Prometheus or Mimir to send span metrics to, at `url`.
+	// Default: off.
+	RemoteWrite RemoteWrite `yaml:"remote_write,omitempty" role:"center"`
+	// The Alertmanagers to post detected changes to, at `urls`.
+	// Default: off.
+	Alertmanager Alertmanager `yaml:"alertmanager,omitempty" role:"center"`
 }
 
 // Voter is a node that embeds etcd.
@@ -229,7 +250,7 @@ func load(path string) (Node, error) {
 			return n, err
 		}
 	}
-	if err := n.readSignInSecrets(dir); err != nil {
+	if err := errors.Join(n.readSignInSecrets(dir), n.findReceiverFiles(dir)); err != nil {
 		return n, err
 	}
 	if err := n.Check(); err != nil {

@@ -97,7 +97,7 @@ func (n *node) keepDigest(ctx context.Context, s *server, db etcddb.Backend) err
 	if _, err := changes.Watch(ctx, 0, []byte{0}, []byte{}, d.Rev+1); err != nil {
 		return errors.Join(errGap, err)
 	}
-	due := time.Tick(history)
+	due := time.Tick(s.history)
 	for db == s.etcd.Server.Backend() {
 		storeDigest(db, storedDigest{d.digest, s.etcd.Server.AppliedIndex()})
 		select {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"tracefold/internal/base/version"
 )
 
 const (
@@ -30,7 +32,7 @@ var ErrRejoin = errors.New("the node must join its group again")
 type Member struct {
 	Name     string
 	ID       string // the name and the disk's identity; new after an empty or old disk
-	Session  string // new at each start and each lost lease; empty while away
+	Session  string // new at each start, and kept when a lease is lost; empty while away
 	Addr     string // of its peer port
 	Zone     string
 	Voter    bool
@@ -40,8 +42,13 @@ type Member struct {
 	Leaving  bool   `json:",omitempty"` // see SetLeaving
 	// Lists is set if it last joined with a release that keeps an inventory of its files, which those up to 1672ed94 do not.
 	Lists bool `json:",omitempty"`
+	// Build is the program that it last joined with, and Supports the group versions of that. See upgrade.go.
+	Build    string        `json:",omitempty"`
+	Supports version.Range `json:",omitzero"`
 	// Dedicated says that it is a voter of a large group, and should get work only if no other node can. See large.go.
 	Dedicated bool `json:"-"`
+	// Spared says why it should have work and roles only if no other node can, if it is too slow for them. See SlowMark.
+	Spared string `json:"-"`
 }
 
 // Cluster is one node's membership of its group. It is safe for concurrent use.
@@ -59,6 +66,7 @@ type Cluster struct {
 	session *session
 	view    view
 	known   []Member
+	lapses  lapses
 	changed chan struct{}
 
 	expected []string // see expect
@@ -91,7 +99,7 @@ func (c *Cluster) Wait() error {
 	return nil
 }
 
-// Self returns this node. Only Session, Voter, Dedicated and Draining ever change.
+// Self returns this node. Only Voter, Dedicated, Spared and Draining ever change.
 func (c *Cluster) Self() Member {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -99,7 +107,7 @@ func (c *Cluster) Self() Member {
 }
 
 // Live returns the members that hold a lease, sorted by name, from a cache. A dead
-// node drops out in 4 to 5 s, or about 7 s if it led etcd.
+// node drops out in 4 to 5 s, or about 7 s if it led etcd. See lapse.go for a stall of etcd.
 func (c *Cluster) Live() []Member {
 	return slices.DeleteFunc(c.Known(), func(m Member) bool { return m.Session == "" })
 }
@@ -166,9 +174,10 @@ func (c *Cluster) observe(all bool, changed []Entry) {
 		clear(c.view)
 	}
 	c.view.update(changed)
-	c.known = c.view.members()
+	c.updateKnown()
 	if i := slices.IndexFunc(c.known, func(m Member) bool { return m.ID == c.self.ID }); i >= 0 {
 		c.self.Voter, c.self.Dedicated, c.self.Draining = c.known[i].Voter, c.known[i].Dedicated, c.known[i].Draining
+		c.self.Spared = c.known[i].Spared
 	}
 	c.notify()
 }
@@ -178,10 +187,12 @@ type view map[string]viewEntry
 
 type viewEntry struct {
 	rev     int64
-	member  Member    // under knownPrefix
-	list    voterList // at votersKey
-	holder  presence  // elsewhere
-	retakes int       // how often that holder has been seen to write the key again
+	member  Member         // under knownPrefix
+	list    voterList      // at votersKey
+	slow    SlowMark       // under slowPrefix
+	version version.Number // at versionKey
+	holder  presence       // elsewhere
+	retakes int            // how often that holder has been seen to write the key again
 }
 
 func (v view) update(changed []Entry) {
@@ -191,8 +202,12 @@ func (v view) update(changed []Entry) {
 			delete(v, e.Key)
 		case strings.HasPrefix(e.Key, knownPrefix):
 			v[e.Key] = viewEntry{rev: e.Rev, member: decode[Member](e)}
+		case strings.HasPrefix(e.Key, slowPrefix):
+			v[e.Key] = viewEntry{rev: e.Rev, slow: decode[SlowMark](e)}
 		case e.Key == votersKey:
 			v[e.Key] = viewEntry{rev: e.Rev, list: decode[voterList](e)}
+		case e.Key == versionKey:
+			v[e.Key] = viewEntry{rev: e.Rev, version: decode[version.Number](e)}
 		default:
 			next := viewEntry{rev: e.Rev, holder: decode[presence](e)}
 			if old := v[e.Key]; old.holder == next.holder {
@@ -206,7 +221,7 @@ func (v view) update(changed []Entry) {
 func (v view) members() (known []Member) {
 	for _, e := range v {
 		if m := e.member; m.Name != "" {
-			m.Session = v[livePrefix+m.Name].holder.Session
+			m.Session, m.Spared = v[livePrefix+m.Name].holder.Session, v[slowPrefix+m.Name].slow.Why
 			if l := v[votersKey].list; l.Voters != nil { // Mem has none
 				m.Voter = l.has(m.Name)
 			}

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/base/version"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
 )
@@ -35,6 +36,8 @@ type group struct {
 	refused   chan error        // if set, gets the errors of nodes that cannot start
 	peers     map[string]string // that nodes are configured with
 	settings  string            // that nodes are started with
+	build     version.Range     // likewise
+	writes    sync.Map          // the group version that each node writes, by name
 	notes     string            // the folder for each node's Config.Note, or ""
 	waiting   sync.Map          // each node's last reason for not joining, by name
 
@@ -126,6 +129,7 @@ func (g *group) launch(names ...string) {
 		serving.Go(func() { _ = node.Serve(peerCtx, name+":1") })
 		p := &process{stop: func() { stopPeer(); serving.Wait(); cancel(); tasks.Wait() }} // no farewell, as in a crash
 		cfg := Config{Name: name, Dir: g.dataDir(name), Addr: name + ":1", RaftAddr: g.raftAddr(name), Seed: slices.Clone(g.voters), Peer: node, Keep: []string{"segments"}, Settings: g.settings, Peers: g.peers}
+		cfg.Supports, cfg.Write = g.build, func(at version.Number) { g.writes.Store(name, at) }
 		cfg.Waiting = func(reason error) { g.waiting.Store(name, reason) }
 		if g.notes != "" {
 			cfg.Note = filepath.Join(g.notes, name)

@@ -179,7 +179,7 @@ func TestNodeCutOffStopsLeadingBeforeAnotherStarts(t *testing.T) {
 		}
 		m.Heal("a")
 		time.Sleep(time.Second)
-		if after := a.Self(); after.Session == before.Session || after.ID != before.ID || !slices.Contains(b.Live(), after) {
+		if after := a.Self(); after.Session != before.Session || after.ID != before.ID || !slices.Contains(b.Live(), after) {
 			t.Fatalf("a was %+v, is %+v", before, after)
 		}
 	})

@@ -8,7 +8,7 @@ import "time"
 const (
 	// LargeGroup is the number of members above which a group is large. Five voters are then a tenth of it at most.
 	LargeGroup = 48
-	// othersFirst is how long a dedicated voter leaves a free role to the other members.
+	// othersFirst is how long a dedicated voter, or a spared node, leaves a free role to the other members.
 	othersFirst = time.Second
 )
 

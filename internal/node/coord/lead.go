@@ -15,7 +15,8 @@ const mostRetakes = 2
 // Lead runs fn whenever this node holds role, until ctx ends. fn's context ends when
 // the role may be lost, but a paused node learns that late: only transactions
 // conditioned on fence are safe. Every run of fn has a fence of its own. If fn
-// returns, the role is given up and any node may take it.
+// returns, the role is given up and any node may take it. A node gives its roles up when it is spared or becomes
+// Dedicated, and then takes only those that no other node does.
 func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Context, fence Cond)) {
 	ctx, cancel := within(ctx, c.life)
 	defer cancel()
@@ -34,7 +35,8 @@ func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Con
 		return sure.Err() == nil && (seen.rev == 0 || seen.holder == me || seen.retakes-excused > mostRetakes)
 	}
 	for c.await(ctx, free) {
-		if c.Self().Dedicated {
+		self := c.Self()
+		if self.Dedicated || self.Spared != "" {
 			clock.Sleep(ctx, othersFirst)
 		}
 		if rev, _ := c.backend.txn(ctx, []Cond{Unchanged(key, seen.rev)}, []Op{me.put(key)}); rev != 0 {
@@ -42,7 +44,9 @@ func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Con
 			term, end := within(ctx, sure)
 			go func() {
 				defer end()
-				c.await(term, func() bool { return c.view[key].rev > rev })
+				c.await(term, func() bool {
+					return c.view[key].rev > rev || self.Spared == "" && c.self.Spared != "" || !self.Dedicated && c.self.Dedicated
+				})
 			}()
 			fn(term, Unchanged(key, rev))
 			end()

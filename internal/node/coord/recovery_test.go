@@ -295,7 +295,7 @@ func TestLostLeaseAndForgottenNode(t *testing.T) {
 	eventually(t, "a sees d", func() bool { return slices.Contains(a.Live(), before) })
 	cutOff()
 	g.network.Heal()
-	eventually(t, "d has a new session", func() bool { return d.Self().Session != before.Session && slices.Contains(a.Live(), d.Self()) })
+	eventually(t, "d is back in its session", func() bool { return d.Self().Session == before.Session && slices.Contains(a.Live(), d.Self()) })
 	if must(d.Txn(t.Context(), []Cond{fence})) || d.Self().ID != before.ID {
 		t.Fatal("the old fence holds, or the identity changed")
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/version"
 	"tracefold/internal/node/peer"
 )
 
@@ -27,6 +28,7 @@ type hello struct {
 	Beat int64 // 0 while the asker is starting
 	Saw  position
 	standing
+	Version version.Number // the group's, as far as it knows
 }
 
 // report is a voter's account of itself. It comes from outside etcd, so it is
@@ -47,6 +49,7 @@ type report struct {
 
 	// About its configuration.
 	Settings     string
+	Versions     versions
 	Voters       []string // the names in its list, or else in its configuration
 	Withdrawn    int      // the length of its list of withdrawn certificates
 	WithdrawnSum uint32   // and which they are
@@ -81,7 +84,7 @@ func (n *node) report() report {
 	if l.Voters == nil {
 		l.Voters = n.Seed
 	}
-	r.origin, r.List, r.Voters = n.origin(), s.List, l.names()
+	r.origin, r.List, r.Voters, r.Versions = n.origin(), s.List, l.names(), n.versions()
 	_, r.Withdrawn = n.Peer.Credentials().WithdrawnList()
 	r.WithdrawnSum = n.Peer.Credentials().WithdrawnSum()
 	if server == nil || !r.runs() {
@@ -102,6 +105,9 @@ func (n *node) serveReport(_ context.Context, h hello) (report, error) {
 	n.learn(h.standing)
 	s := n.disk.get()
 	n.mu.Lock()
+	if !h.Alien {
+		n.heard = max(n.heard, h.Version)
+	}
 	if !h.strange(s.Group) {
 		n.self.Seen[h.Name] = max(n.self.Seen[h.Name], h.Beat)
 		if h.List.Version == s.List.Version { // under an earlier list it may have seen a second history
@@ -129,7 +135,7 @@ var errOtherVoters = errors.New("the nodes disagree on the voters")
 // what it has relied on ends its membership.
 func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	s := n.disk.get()
-	h := hello{Name: n.Name, Saw: s.Saw, standing: standing{n.origin(), s.List, n.report().Serving}}
+	h := hello{Name: n.Name, Saw: s.Saw, standing: standing{n.origin(), s.List, n.report().Serving}, Version: n.versions().At}
 	n.mu.Lock()
 	epoch, bootstrap, last := n.epoch, n.bootstrap, n.watched[v.Name]
 	n.mu.Unlock()
@@ -230,6 +236,9 @@ func (n *node) survey(ctx context.Context) survey {
 // checkDisk takes a new identity if a voter has seen this node further on than its
 // disk is. It also learns what they have seen of the others.
 func (n *node) checkDisk(ctx context.Context, s survey) error {
+	if err := n.versions().fits(s.versions()...); err != nil {
+		return err
+	}
 	if err := n.checkOrigin(s); err != nil {
 		return err
 	}

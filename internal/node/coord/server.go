@@ -54,6 +54,8 @@ type server struct {
 	grpc   *grpc.Server
 	raft   *http.Server
 
+	history time.Duration // the package's, when it started
+
 	digest atomic.Pointer[digest] // the last at a multiple of compareEvery
 	stop   context.CancelFunc     // of what watches over etcd
 	slowIn atomic.Uint64          // the term, if the latest commit that it timed was slow
@@ -87,7 +89,7 @@ func (n *node) etcdConfig() *embed.Config {
 
 	cfg.TickMs, cfg.ElectionMs = 100, 1000
 	cfg.BackendBatchInterval = math.MaxInt64 // see commitIfDue
-	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, history.String()
+	cfg.AutoCompactionRetention = "0"        // see compact
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries, cfg.MaxSnapFiles, cfg.MaxWalFiles = 1000, 500, 1, 2
 	cfg.QuotaBackendBytes = -1                         // past a quota, etcd refuses every write until an operator steps in
 	cfg.WatchProgressNotifyInterval = 20 * time.Second // so that a quiet watch can resume within history
@@ -106,7 +108,7 @@ func (n *node) startServer(cfg *embed.Config) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("starting etcd: %w", err), raft.Close())
 	}
-	s := &server{etcd: e, grpc: v3rpc.Server(e.Server, nil, nil, grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
+	s := &server{etcd: e, history: history, grpc: v3rpc.Server(e.Server, nil, nil, grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingAfter / 2, PermitWithoutStream: true}))}
 	s.raft = n.serveRaft(s, raft)
 	queue := peer.NewQueue(n.Addr)
@@ -126,6 +128,7 @@ func (n *node) startServer(cfg *embed.Config) error {
 	n.server, s.stop = s, stop
 	n.mu.Unlock()
 	go n.audit(watching, s)
+	go s.compact(watching)
 	go s.handOverIfStuck(watching)
 	go n.unseatIfSlow(watching, s)
 	go func() {

@@ -112,7 +112,8 @@ func (c *Cluster) register(first bool) (*session, error) {
 	ctx, self := c.life, c.Self()
 	known, knownErr := c.Get(ctx, knownPrefix+self.Name)
 	live, liveErr := c.Get(ctx, livePrefix+self.Name)
-	if err := errors.Join(knownErr, liveErr); err != nil {
+	guard, guardErr := c.versionGuard(ctx)
+	if err := errors.Join(knownErr, liveErr, guardErr); err != nil {
 		return nil, err
 	}
 	record := decode[Member](known)
@@ -130,18 +131,20 @@ func (c *Cluster) register(first bool) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{presence: presence{self.Name, newID(self.Name), lease}}
+	// The session outlasts a lease, so that the node goes on with any work that was not given to others meanwhile.
+	s := &session{presence: presence{self.Name, cmp.Or(self.Session, newID(self.Name)), lease}}
 	if record.Leaving && self.Session == "" || record.ID != self.ID { // it has been started again, or replaced, so it is wanted
 		record.Draining, record.Leaving = false, false
 	}
 	self.Session, self.Draining, self.Leaving = "", record.Draining, record.Leaving
-	rev, err := c.backend.txn(ctx, []Cond{Unchanged(known.Key, known.Rev), Unchanged(live.Key, 0)},
-		[]Op{Put(known.Key, encode(self)), s.put(live.Key)})
-	if rev == 0 {
+	ok, err := c.Txn(ctx, []Cond{Unchanged(known.Key, known.Rev), Unchanged(live.Key, 0)},
+		append(guard, Put(known.Key, encode(self)), s.put(live.Key))...)
+	if !ok {
 		return nil, errors.Join(errors.New("the registration did not commit"), err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.noteRenewal()
 	s.extend(sent)
 	c.session, c.self.Session, c.joined = s, s.Session, cmp.Or(c.joined, time.Now())
 	c.notify()
@@ -178,7 +181,7 @@ func (c *Cluster) keepAlive(s *session) {
 		sent := time.Now()
 		err := c.backend.renew(c.life, s.Lease)
 		if errors.Is(err, errLeaseLost) {
-			slog.Warn("the node lost its lease, and starts a new session", "node", s.Name)
+			slog.Warn("the node lost its lease, and registers again", "node", s.Name)
 			return
 		}
 		pause = retryEvery
@@ -187,7 +190,7 @@ func (c *Cluster) keepAlive(s *session) {
 		}
 		pause = renewEvery
 		c.mu.Lock()
-		if s.extend(sent) {
+		if c.noteRenewal(); s.extend(sent) {
 			c.notify()
 		}
 		c.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/version"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/peer"
 )
@@ -44,6 +45,11 @@ type Config struct {
 	Settings string
 	// DropKeys is the attributes that this edge drops, for the others to see.
 	DropKeys []string
+	// Build describes the program, and Supports is its group versions. That defaults to version.Supported.
+	Build    string
+	Supports version.Range
+	// Write is told the version whose formats the node must write, before it writes any and whenever that rises. It defaults to version.Set.
+	Write func(version.Number) `json:"-"`
 	// Peer must be serving already. A voter's credentials must come from pki.Load.
 	Peer *peer.Node
 	// Restart starts the process anew, and does not return. Without it, a failure
@@ -88,6 +94,8 @@ type node struct {
 	watched          map[string]report // each voter's last report since it joined
 	ignored          string            // which answers of the last survey did not count, and why
 	refused          bool              // one of those was for a certificate or a release
+	noted            version.Number    // on its disk; see noteVersion
+	heard            version.Number    // the highest that other nodes have noted, which counts while this one has none
 	otherRelease     bool              // one of those was for a release
 }
 
@@ -95,6 +103,12 @@ type node struct {
 // long as the group has no quorum, or might lose data by going on: see
 // docs/internals/coordination.md. The node stays a member until ctx ends.
 func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	if cfg.Supports = cmp.Or(cfg.Supports, version.Supported); cfg.Write == nil {
+		cfg.Write = version.Set
+	}
+	if err := checkBuild(ctx, cfg); err != nil {
+		return nil, err
+	}
 	for {
 		c, err := start(ctx, cfg)
 		pause := retryEvery
@@ -114,11 +128,16 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if cfg.Name == "" || len(cfg.Seed) == 0 {
 		return nil, errors.New("a node needs a name and at least one voter")
 	}
+	noted, err := notedVersion(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Write(max(noted, cfg.Supports.Oldest))
 	d, err := openDisk(filepath.Join(cfg.Dir, "coord"), cfg.Name)
 	if err != nil {
 		return nil, err
 	}
-	n := &node{Config: cfg, disk: d, began: time.Now(), watched: map[string]report{}}
+	n := &node{Config: cfg, disk: d, noted: noted, began: time.Now(), watched: map[string]report{}}
 	if err := n.upgradeList(); err != nil {
 		d.close()
 		return nil, err
@@ -126,7 +145,8 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 	n.readNote()
 	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat, Settings: cfg.Settings, Seen: map[string]int64{}}
 	maps.Copy(n.self.Seen, d.get().Seen)
-	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, DropKeys: strings.Join(cfg.DropKeys, "\n"), Settings: cfg.Settings}, 0)
+	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, DropKeys: strings.Join(cfg.DropKeys, "\n"), Settings: cfg.Settings,
+		Build: cfg.Build, Supports: cfg.Supports}, 0)
 	n.cluster, c.node = c, n
 
 	err = n.join(c.life)
@@ -177,6 +197,10 @@ func (n *node) join(ctx context.Context) error {
 	if err := n.patiently(ctx, func() error { return n.checkSettings(ctx) }); err != nil {
 		return err
 	}
+	if err := n.patiently(ctx, func() error { return n.agreeOnVersion(ctx) }); err != nil {
+		return err
+	}
+	c.tasks.Go(func() { n.followVersion(ctx) })
 	var record Entry
 	if err := n.patiently(ctx, func() (err error) { record, err = c.Get(ctx, knownPrefix+n.Name); return err }); err != nil {
 		return err
@@ -248,6 +272,7 @@ func (n *node) succeed(ctx context.Context, id string) error {
 // handle serves the other nodes of the group. Any node may become a voter, or be taken for one.
 func (n *node) handle() {
 	peer.HandleJSON(n.Peer, reportPath, n.serveReport)
+	peer.HandleJSON(n.Peer, versionsPath, func(context.Context, struct{}) (versions, error) { return n.versions(), nil })
 	peer.HandleJSON(n.Peer, withdrawnPath, n.serveWithdrawn)
 	peer.HandleJSON(n.Peer, namesakePath, n.serveNamesake)
 	peer.HandleJSON(n.Peer, admitPath, n.serveAdmit)

@@ -142,6 +142,9 @@ func (n *Node) handlers(path string) (callHandler, func(context.Context, net.Con
 	return n.calls[path], n.streams[path]
 }
 
+// ErrNoHandler refuses a call to a path that the node does not serve, as while it starts.
+var ErrNoHandler = Sentinel("peer/no-handler", "the node does not serve that path")
+
 func (n *Node) route(w http.ResponseWriter, r *http.Request) {
 	if n.creds.Withdrawn(r.TLS) {
 		w.Header().Set("Connection", "close")
@@ -158,9 +161,11 @@ func (n *Node) route(w http.ResponseWriter, r *http.Request) {
 	}
 	switch {
 	case call == nil && stream == nil:
+		w.Header().Set(causeHeader, codeOf(ErrNoHandler))
 		http.NotFound(w, r)
 	case !n.sameTerm(r.URL.Path, r.Header.Get(termHeader)):
-		http.Error(w, errOtherTerm.Error(), http.StatusConflict)
+		w.Header().Set(causeHeader, codeOf(ErrOtherTerm))
+		http.Error(w, ErrOtherTerm.Error(), http.StatusConflict)
 	case call != nil:
 		n.serveCall(w, r, call)
 	default:

@@ -14,7 +14,8 @@ const (
 	NoTerm = -1
 )
 
-var errOtherTerm = &Error{message: "the group has started again, and one of the two nodes has yet to catch up with that"}
+// ErrOtherTerm refuses a call between nodes whose terms differ. That passes within seconds.
+var ErrOtherTerm = Sentinel("peer/other-term", "the group has started again, and one of the two nodes has yet to catch up with that")
 
 // SetTerm makes the node refuse the calls and streams of nodes whose term differs. A group that starts again from
 // an old disk has lost records, and uses their numbers again, so the same request means something else in each term.

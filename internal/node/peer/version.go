@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	versionHeader   = "Tracefold-Peer"
-	protocolVersion = "7"
+	versionHeader = "Tracefold-Peer"
+	// protocolVersion keeps out the releases that have no group version. Raising it would rule out a rolling upgrade; see package version.
+	protocolVersion = "8"
 
 	// versionRefusal begins the answer to a caller with another version, in every release. The node's own version follows it.
 	versionRefusal = "this node speaks peer protocol "

@@ -154,6 +154,19 @@ func (s *Store) Discard(ref Ref) {
 	drops.Wait()
 }
 
+// DiscardUnnamed is Discard for a file that a transaction may have named, but that none can name any more. It spares the file if one has.
+func (s *Store) DiscardUnnamed(ctx context.Context, ref Ref) {
+	s.mu.RLock()
+	named := s.named[ref.ID]
+	s.mu.RUnlock()
+	if named {
+		return
+	}
+	if _, err := s.lookup(ctx, ref.Name); errors.Is(err, ErrNotFound) { // the cache may lag
+		s.Discard(ref)
+	}
+}
+
 // drop has a node delete its copy of an object. If that fails, the ticket sees to it.
 func (s *Store) drop(m coord.Member, object uint64) {
 	ctx, cancel := context.WithTimeout(s.life, awayTimeout)

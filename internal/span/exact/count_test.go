@@ -17,10 +17,13 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/center/grafana/tempo/tempotest"
+	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/supply"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 // sale is a span that a till has sent. The tests count these, and share no code with what they test.
@@ -40,6 +43,7 @@ func (x sale) code() int { return 200 + 100*x.items }
 type till struct {
 	*world
 	tempotest.Client
+	data     *querytest.Center
 	sales    []sale
 	from, to time.Time
 	// One request in five is sent again. If rebatched is set, so are some spans in other requests.
@@ -49,9 +53,9 @@ type till struct {
 
 func newTill(w *world, seed uint64) *till {
 	w.rng = rand.New(rand.NewPCG(seed, 56))
-	client, _ := w.grafana()
+	client, data := w.grafana()
 	time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
-	return &till{world: w, Client: client, from: time.Now()}
+	return &till{world: w, Client: client, data: data, from: time.Now()}
 }
 
 func (s *till) store(sales []sale) {
@@ -241,6 +245,47 @@ func TestMetricsByAnyAttributeEqualACountOfWhatWasSent(t *testing.T) {
 	})
 }
 
+// W372.
+func TestARateFromTheRingsBeginsWithTheRegionAsOneFromTheSumsDoes(t *testing.T) {
+	simulate(t, searched, func(w *world) {
+		s := newTill(w, 1)
+		s.sell(60, 2)
+		for name := range w.regions {
+			s.data.Deliver(name, spool.Window{Start: s.from, Model: querytest.Fit(w.t, time.Minute)})
+		}
+		want := float64(len(s.sales)) / 60
+		one := tempotest.Get[tempotest.Instant](s.Client, "metrics/query", "q", `{ .pod != nil } | rate()`, "start", s.from.Add(-time.Hour).Unix(), "end", s.to.Unix())
+		if len(one.Series) != 1 || one.Series[0].Value != want {
+			w.t.Errorf("%v spans a second give %+v", want, one)
+		}
+	})
+}
+
+// W372: the spans of each request are sent again one by one. A small sample hardly ever has both copies, so it cannot tell that from twice the traffic.
+func TestAnEstimateIsWithinItsBoundsThoughAllSpansCameAgainInOtherRequests(t *testing.T) {
+	testenv.KnownBug(t, "W372", "is under its bounds")
+	simulate(t, options{bits: 20e6, ring: 64 << 20, center: 1 << 30, oneIn: -1}, func(w *world) {
+		s := newTill(w, 1)
+		for i := range uint64(3000) {
+			time.Sleep(20 * time.Millisecond)
+			first := sale{trace: i + 1, id: 1, region: "r1", service: "shop", name: "op", end: time.Now().Add(-10 * time.Millisecond), took: time.Millisecond}
+			second := first
+			second.id, second.end = 2, first.end.Add(time.Millisecond)
+			s.sales = append(s.sales, first, second)
+			s.store([]sale{first, second})
+			s.store([]sale{first})
+			s.store([]sale{second})
+		}
+		s.sell(0, 0)
+		got, _ := s.points(`{ .pod != nil } | count_over_time() with (sample=0.005, bounds=true)`, time.Minute)
+		for p, n := range got {
+			if strings.Contains(p.labels, `bound="low"`) && n > float64(len(s.sales)) {
+				w.t.Errorf("the count of %d is under its bounds: %v", len(s.sales), got)
+			}
+		}
+	})
+}
+
 func TestADimensionStandsForAllItsNamesInTheRingsToo(t *testing.T) {
 	simulate(t, searched, func(w *world) {
 		s := newTill(w, 1)
@@ -256,7 +301,8 @@ func TestADimensionStandsForAllItsNamesInTheRingsToo(t *testing.T) {
 						want[at{fmt.Sprint(key, "=", x.code()), s.to.UnixMilli()}]++
 					}
 				}
-				q := fmt.Sprintf("{ nestedSetParent < 0 && %s %s } | count_over_time() by (%[1]s)", key, test)
+				// The sums know roots and dimensions, so only the root's name sends this to the rings.
+				q := fmt.Sprintf(`{ nestedSetParent < 0 && rootName != "none" && %s %s } | count_over_time() by (%[1]s)`, key, test)
 				if got, _ := s.points(q, time.Minute); !maps.Equal(got, want) {
 					w.t.Errorf("%s gives %v, want %v", q, got, want)
 				}

@@ -2,7 +2,6 @@ package hist
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"tracefold/internal/base/codec"
@@ -35,11 +34,10 @@ func (h Histogram) Sum() (ns float64) {
 
 // Quantile returns the nearest-rank quantile in nanoseconds, or 0 if h is empty.
 func (h Histogram) Quantile(q float64) int64 {
-	// The allowance keeps a product such as 0.07 * 100 from rounding up to the next rank.
-	rank := uint64(math.Ceil(max(q, 0) * float64(h.Count()) * (1 - 1e-15)))
+	wanted := rank(q, h.Count())
 	var seen uint64
 	for i, b := range h {
-		if seen += b.Count; seen >= rank || i == len(h)-1 {
+		if seen += b.Count; seen >= wanted || i == len(h)-1 {
 			return Value(b.Index)
 		}
 	}

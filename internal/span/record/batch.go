@@ -51,9 +51,13 @@ type Batch struct {
 	kept       []bool   // whether it did so for each of traces
 	err        error    // the first thing that is wrong with the request
 	rows       []uint64 // by span, the hash of its dimensions; see HashRows
+	served     served   // see FindRequests
 
-	rewritten  bool // buf is a copy of the request, without its credentials
-	unscreened bool // the attributes of its spans may hold credentials, until Encode has looked
+	rewritten    bool // buf is a copy of the request, without its credentials
+	unscreened   bool // the attributes of its spans may hold credentials, until Encode has looked
+	longScreened bool // but for the long ones
+	slim         bool
+	unslimmed    map[span.TraceID]bool // the traces that Slim has left as they were
 
 	formerDigests [2]Digest // what c298602d and 1672ed94 gave it, if that is another
 	formerPrints
@@ -67,6 +71,7 @@ type Profile struct {
 	End      int64  // Unix nanoseconds
 	Body     []byte
 	Former   []uint64 // the other identities that earlier releases gave it
+	Sent     int      // its bytes as it came, uncompressed. It is not stored.
 	// VersionLabels is the stacks.VersionLabels of the label that gave its version, or 0 if it has none or that is not known.
 	// It is not in Body, since the digest of a resend must stay what earlier releases made of it.
 	VersionLabels uint8
@@ -106,12 +111,13 @@ type group struct {
 	texts        extent // of its spans
 }
 
-// lack is what some of a group's spans have lost of their scopes. The resource's entry says so for all of them.
+// lack is what some of a group's spans have lost of their scopes, or of themselves. The resource's entry says so for all of them.
 type lack uint8
 
 const (
 	lacksValues lack = 1 << iota
 	lacksDimensions
+	lacksAttributes // see Slim
 )
 
 type parsedSpan struct {
@@ -276,7 +282,7 @@ func (b *Batch) Size() int {
 	if b.attrTable != nil {
 		n += b.size()
 	}
-	n += sizeOf(b.rows) + cap(b.formerPrints)
+	n += sizeOf(b.rows) + cap(b.formerPrints) + b.served.bytes()
 	for _, p := range b.pieces {
 		n += len(p.request)
 	}
@@ -301,7 +307,8 @@ func (b *Batch) dropRequest() {
 func (b *Batch) Release() {
 	if b.dropRequest(); b.profiles == nil && b.Size() <= maxPooled {
 		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], names: b.names[:0], traces: b.traces[:0], dropped: b.dropped[:0],
-			kept: b.kept[:0], sampled: b.sampled[:0], sampledOps: b.sampledOps[:0], others: b.others[:0], contents: Contents{Terms: b.contents.Terms[:0]}, encoded: encoded{runs: b.runs[:0], uses: b.uses}}
+			kept: b.kept[:0], sampled: b.sampled[:0], sampledOps: b.sampledOps[:0], others: b.others[:0], contents: Contents{Terms: b.contents.Terms[:0]}, encoded: encoded{runs: b.runs[:0], uses: b.uses},
+			served: b.served.emptied()}
 		for kind := range b.uses {
 			b.uses[kind] = b.uses[kind][:0]
 		}

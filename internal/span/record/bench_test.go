@@ -136,3 +136,24 @@ func (p *path) run(requests [][]byte) {
 		segment, frames = segment[:0], frames[:0]
 	}
 }
+
+// BenchmarkSlice cuts a fifth of the partitions from a second of one writer's frames.
+func BenchmarkSlice(b *testing.B) {
+	parser, encoder, spans := NewParser(nil), NewEncoder(), 0
+	var frames [][]byte
+	for _, request := range benchRequests(workload.Reference, 1) {
+		batch := must(parser.Traces(request))
+		frames, spans = append(frames, encoder.Append(nil, batch, false)), spans+batch.Spans()
+		batch.Release()
+	}
+	var fifth PartitionSet
+	for p := range Partitions / 5 {
+		fifth.Add(p)
+	}
+	split := must(Split(framesOf(frames...)))
+	b.ReportAllocs()
+	for b.Loop() {
+		split.Append(nil, fifth, nil)
+	}
+	b.ReportMetric(5*float64(b.Elapsed())/float64(b.N*spans), "ns/span")
+}

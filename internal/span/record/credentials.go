@@ -28,7 +28,7 @@ var errNeedsCare = errors.New("the request may hold a credential, or has a scope
 // holdsCredential screens an attribute that has been read into a, given the kind of its key.
 func (e *Encoder) holdsCredential(t *text, a *attr, kind redact.Kind) bool {
 	b := e.batch
-	if t.note() >= ofScope { // the walk has screened it
+	if t.note() >= ofScope || b.longScreened && t.extent().len() >= longText { // the walk or screenLong has screened it
 		return false
 	}
 	if a.usual {
@@ -41,6 +41,26 @@ func (e *Encoder) holdsCredential(t *text, a *attr, kind redact.Kind) bool {
 	w, x := walk{Batch: b}, t.extent()
 	w.screenKeyValue(int(x.from), int(x.to), redact.Ordinary, false, 0)
 	return len(w.edits) > 0 || b.err != nil
+}
+
+// longText is the size of an attribute that takes longer to screen than several spans take to encode. Few that long have a code.
+const longText = 2048
+
+// screenLong reports whether a batch's long attributes hold no credential. An encoder takes one batch at a time, so they must not wait for their turn.
+func (b *Batch) screenLong() bool {
+	w := walk{Batch: b}
+	for i := 0; i < len(b.texts) && len(w.edits) == 0; i++ {
+		if b.texts[i].extent().len() < longText {
+			continue
+		}
+		if w.clean == nil {
+			w.clean = cleanTextsPool.Get()
+			defer cleanTextsPool.Put(w.clean)
+		}
+		w.screenAttributes(b.texts[i : i+1])
+	}
+	b.longScreened = len(w.edits) == 0 && b.err == nil
+	return b.longScreened
 }
 
 // edit is a part of a string, or of bytes, that Blank replaces. By the former rules it is a whole text of some kind, which they blank.

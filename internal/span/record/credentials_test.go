@@ -202,3 +202,18 @@ func TestACredentialIsBlankedBesideItsName(t *testing.T) {
 		}
 	}
 }
+
+// A payload takes up to 5 ns a byte to screen. Within the encoder's lock, that would bound a node's rate whatever its cores.
+func TestALongAttributeIsScreenedWhileTheEncoderIsBusy(t *testing.T) {
+	var b builder
+	request := marshal(b.traces("s", 1, func(_ int, s ptrace.Span) {
+		s.Attributes().PutStr("body", strings.Repeat("x ", longText)+"password=a")
+	}))
+	batch, encoder := must(NewParser(nil).traces(request, screenLater, &budget{charge: anyMemory})), NewEncoder()
+	defer batch.Release()
+	encoder.mu.Lock()
+	defer encoder.mu.Unlock()
+	if err := encoder.Encode(batch); !errors.Is(err, errNeedsCare) {
+		t.Errorf("got %v", err)
+	}
+}

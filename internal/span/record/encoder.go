@@ -113,6 +113,9 @@ func (e *Encoder) newGeneration(now time.Time) {
 // Encode prepares a batch for Append. It checks the attributes that the Parser left unchecked, and
 // fails as that does. It is safe for concurrent use.
 func (e *Encoder) Encode(b *Batch) error {
+	if b.unscreened && !b.screenLong() {
+		return errNeedsCare
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	now := time.Now()

@@ -110,12 +110,12 @@ func readPair(content []byte) *span.Pair {
 // readResource reads pairs, each with its length. Of those with one key, the first counts, and a hidden one follows it.
 func readResource(content []byte) *span.Resource {
 	var attrs []*span.Pair
-	short := false
+	short, slim := false, false
 	for r := codec.NewReader(content); r.Len() > 0 && r.Err() == nil; {
 		if entry := r.Bytes(); len(entry) > 0 {
 			attrs = append(attrs, readPair(entry))
 		} else {
-			short = true
+			short, slim = true, short
 		}
 	}
 	slices.SortStableFunc(attrs, func(a, b *span.Pair) int {
@@ -123,7 +123,7 @@ func readResource(content []byte) *span.Resource {
 	})
 	resource := span.NewResource(slices.CompactFunc(attrs, func(a, b *span.Pair) bool { return a.Key == b.Key && a.Hidden == b.Hidden }))
 	if short {
-		resource.Short, resource.Hash = true, ^resource.Hash
+		resource.Short, resource.Slim, resource.Hash = true, slim, ^resource.Hash+one(slim)*odd
 	}
 	return resource
 }

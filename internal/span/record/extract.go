@@ -21,7 +21,7 @@ type piece struct {
 // Detach ends an encoded batch's use of its request, so that the next can have that memory while it is in the cache.
 // Extract then has only the traces that keep accepts here. It does nothing and returns false if those are large.
 func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
-	room := min(len(b.buf), maxExtracted) / 2
+	room, keep := min(len(b.buf), maxExtracted)/2, b.screened(keep)
 	kept := make([]span.TraceID, 0, 8)
 	for i, id := range b.traces {
 		if b.kept = append(b.kept, keep(id)); b.kept[i] && len(kept) < cap(kept) {
@@ -40,15 +40,17 @@ func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
 		b.pieces = nil
 		return false
 	}
-	b.Contents()
+	if !b.slim {
+		b.Contents()
+	}
 	b.dropRequest()
 	return true
 }
 
-// Lacks reports whether Detach has left behind spans of a trace that keep accepts now.
+// Lacks reports whether Detach or Slim has left behind spans of a trace that keep accepts now.
 func (b *Batch) Lacks(keep func(span.TraceID) bool) bool {
 	for i, kept := range b.kept {
-		if !kept && b.buf == nil && keep(b.traces[i]) {
+		if !kept && (b.buf == nil || b.slim) && keep(b.traces[i]) {
 			return true
 		}
 	}
@@ -73,6 +75,7 @@ func (b *Batch) Extract(keep func(span.TraceID) bool, fn func(id span.TraceID, r
 		}
 		return
 	}
+	keep = b.screened(keep)
 	var kept []*parsedSpan
 	var resource, scope []byte
 	var resourceOf extent

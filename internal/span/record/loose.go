@@ -52,6 +52,9 @@ func (l *Loose) AddSpan(trace span.TraceID, s *span.Span, former ...span.Fingerp
 	if s.Resource.Short {
 		resource = append(resource, 0)
 	}
+	if s.Resource.Slim {
+		resource = append(resource, 0)
+	}
 	lone := skeleton{id: s.ID, parent: s.Parent, start: uint64(s.Start), end: uint64(s.End), content: s.Content, status: s.Status, flags: s.Flags}
 	l.run.former = l.run.former[:0]
 	l.run.former.setFormer(&lone, former)

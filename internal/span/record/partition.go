@@ -4,6 +4,8 @@ import (
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/span"
 )
 
 // Partitions is how many parts the traces and profiles of a region are hashed into.
@@ -12,6 +14,13 @@ const Partitions = 256
 // partitionOf returns the partition of a trace's id, or of the hash of a profile's service.
 // It hashes the whole id, as either half may be constant or skewed. It must never change.
 func partitionOf(id []byte) int { return int(xxh3.Hash(id) >> 56) }
+
+// Ranks is how many values Rank has.
+const Ranks = 256
+
+// Rank is the order in which an overloaded region gives up traces, the lowest first. It does not depend on a trace's
+// partition, so all shards are relieved alike, and it is the same in all regions, so they keep the same traces.
+func Rank(id span.TraceID) int { return int(xxh3.Hash(id[:]) % Ranks) }
 
 // PartitionSet is a set of partitions.
 type PartitionSet [Partitions / 64]uint64

@@ -41,10 +41,10 @@ func (e *Encoder) resourceWord() word {
 	for _, t := range e.distinct {
 		e.policy.judge(e.keyState(b.read(&b.texts[t])), b.texts[t].hash, 0, 0)
 	}
-	if e.setResource(whole, MaxResourceBytes, 2*MaxResourceBytes); whole {
-		e.service.resourceQuota -= len(e.content) + entryOverhead
-	} else {
+	if e.setResource(whole, MaxResourceBytes, 2*MaxResourceBytes); !whole {
 		id = identOf(e.content)
+	} else if e.group.lacks&lacksAttributes == 0 { // or a flood would use up the quota
+		e.service.resourceQuota -= len(e.content) + entryOverhead
 	}
 	w := e.define(kindResource, id, 0)
 	if w == 0 {
@@ -58,7 +58,7 @@ func (e *Encoder) resourceWord() word {
 func (e *Encoder) keyState(a *attr) *keyState { return e.policy.state(xxh3.Hash(e.batch.key(a))) }
 
 // setResource puts in e.content those of e.distinct that fit in limit bytes, and then an empty entry if
-// one was left out or lost its value to its size. Those that bear on rows have the first claim to room.
+// one was left out or lost its value to its size. Slim spans have two. Those that bear on rows have the first claim to room.
 // The rest keep their keys, up to withKeys bytes, so that a search knows that it may miss their values.
 func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 	b := e.batch
@@ -100,7 +100,7 @@ func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 		}
 	}
 	limit = withKeys
-	omitted := e.group.lacks != 0
+	omitted := e.group.lacks&^lacksAttributes != 0
 	for _, t := range left {
 		omitted = b.texts[t].note() == madeOmitted || !put(func(dst []byte) []byte { return b.appendPair(dst, b.read(&b.texts[t]), true) }) || omitted
 	}
@@ -111,6 +111,9 @@ func (e *Encoder) setResource(whole bool, limit, withKeys int) {
 		e.content = append(e.content, 2, opaqueBit|addedBit|hiddenBit, 0)
 	}
 	if short || e.group.lacks != 0 {
+		e.content = append(e.content, 0)
+	}
+	if e.group.lacks&lacksAttributes != 0 {
 		e.content = append(e.content, 0)
 	}
 }

@@ -153,12 +153,20 @@ func (r *stretch) addDefinitions(data []byte, have Have) error {
 // Append appends the slice for a decoder that owns parts and holds have.
 // Slices may be joined end to end. It is safe for concurrent use.
 func (r *Range) Append(dst []byte, parts PartitionSet, have Have) []byte {
-	w := blockWriter{dst: dst}
-	for _, s := range r.stretches {
-		sizes := [itemKinds]int{s.items[ofSpans].size(parts), s.items[ofProfiles].size(parts), s.items[ofDigests].size(parts)}
-		w.dst = slices.Grow(w.dst, 256+len(s.fresh)+sizes[ofSpans]+sizes[ofProfiles]+sizes[ofDigests])
+	sizes, all := make([][itemKinds]int, len(r.stretches)), 0
+	for i, s := range r.stretches {
 		for kind := range itemKinds {
-			if sizes[kind] > 0 {
+			sizes[i][kind] = s.items[kind].size(parts)
+			all += sizes[i][kind]
+		}
+		if all += 256 + len(s.fresh); !have.covers(s.earlier) {
+			all += len(s.repeated)
+		}
+	}
+	w := blockWriter{dst: slices.Grow(dst, all)}
+	for i, s := range r.stretches {
+		for kind := range itemKinds {
+			if sizes[i][kind] > 0 {
 				w.section(kind)
 				w.dst = s.items[kind].append(w.dst, parts)
 			}

@@ -91,10 +91,10 @@ func init() {
 		words, programs[word+".exe"] = append(words, word, word+".exe"), p
 	}
 	for _, start := range formStarts {
-		notable[hashOf(start)], startsForm[hashOf(start)] = true, true
+		makeNotable(start[:3], true)
 	}
 	for _, word := range words {
-		notable[hashOf(word[len(word)-3:])] = true
+		makeNotable(word[len(word)-3:], false)
 		place := markOf(word)
 		if *place == 0 {
 			*place, known = uint8(len(known)), append(known, nil)
@@ -112,35 +112,6 @@ func hashOf(three string) uint {
 
 func mayMatter(word string) bool {
 	return len(word) >= 3 && *markOf(word) != 0 && hasEnding(word, known[*markOf(word)])
-}
-
-// formStarts start the credentials that need no name.
-var formStarts = append([]string{"eyJ", "bot"}, tokenPrefixes...)
-
-// startsForm has a mark for the first three letters of each of those, and notable also for the last three of each known word.
-var startsForm, notable [1 << 15]bool
-
-// mayHaveCredential spares most texts the scanner. It passes those that have a word that may lead to one, the start of a token, or an "@".
-func mayHaveCredential(text string) bool {
-	var last uint // ends with the hashOf the last three bytes
-	for i := range len(text) {
-		if last = last<<5 | uint(text[i]&31); notable[last%uint(len(notable))] && mayLead(text, i+1) {
-			return true
-		}
-	}
-	return strings.Contains(text, "@") || (strings.Contains(text, "%") || strings.Contains(text, `\`)) && strings.Contains(text, "40")
-}
-
-// mayLead looks closer at the three letters before a place.
-func mayLead(text string, end int) bool {
-	before, after := text[:end], text[end:]
-	switch {
-	case end < 3 || *markOf(before) == 0 || after != "" && inWord[after[0]]:
-		return end >= 3 && startsForm[hashOf(before[end-3:])] && slices.ContainsFunc(formStarts, func(start string) bool { return strings.HasPrefix(text[end-3:], start) })
-	case !mayMatter(before) || hasEnding(before, sqlWords):
-		return false
-	}
-	return !hasEnding(before, commonNames) || isSecretName(before) || after != "" && (after[0] == '=' || startsEscape(after[0]))
 }
 
 func hasEnding(name string, endings []string) bool {

@@ -76,6 +76,9 @@ func (k Kind) Under(key string) Kind {
 
 // Redact returns a text of this kind without credentials. If it has none, that is the text itself.
 func (k Kind) Redact(text string) string {
+	if k != Credential && !mayHaveCredential(text) { // as nearly all are
+		return text
+	}
 	var out []byte
 	done := 0
 	for _, p := range new(List).Find(nil, k, text, len(text)) {

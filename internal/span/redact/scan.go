@@ -51,9 +51,12 @@ func (s *scanner) blank(from, to int) {
 }
 
 func (s *scanner) scan() {
-	if s.program == nil && !mayHaveCredential(s.text) {
-		return
+	if s.program != nil || mayHaveCredential(s.text) {
+		s.scanAll()
 	}
+}
+
+func (s *scanner) scanAll() {
 	s.before, s.lead = '\n', '\n'
 	switch s.kind {
 	case Query:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/span/cost"
 	"tracefold/internal/span/exact"
 )
 
@@ -15,6 +16,8 @@ type Task struct {
 	Step     *Step   `json:",omitempty"`
 	Fetch    *Fetch  `json:",omitempty"`
 	Count    *Count  `json:",omitempty"`
+
+	Weigh *cost.Weighing `json:",omitempty"`
 }
 
 // RouteReport is the call on the link's lane that carries a Report and its pieces.

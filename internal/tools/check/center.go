@@ -32,6 +32,8 @@ type (
 		Service string   `json:"service"`
 		Error   float64  `json:"error"`
 		GaveUp  []string `json:"gave_up"`
+
+		CountedOnly int64 `json:"counted_only"`
 	}
 	operation struct {
 		Region     string            `json:"region"`

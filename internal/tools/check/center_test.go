@@ -16,6 +16,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/span/otlpfile"
 	"tracefold/internal/tools/load/sent"
 )
@@ -40,6 +41,7 @@ type naiveCenter struct {
 	unknown      bool                // it says that it does not know all dimensions
 	edges        []joinedEdge
 	joiningFor   int // answers in which no call is joined yet
+	edgeMarks    []mark.Code
 }
 
 type joinedEdge struct {
@@ -99,7 +101,11 @@ func (c *naiveCenter) joined(from, to int64) any {
 			rows = append(rows, e.edge)
 		}
 	}
-	return map[string]any{"edges": rows}
+	var marks []mark.Mark
+	for _, code := range c.edgeMarks {
+		marks = append(marks, mark.Mark{Reason: code.Reason()})
+	}
+	return map[string]any{"edges": rows, "incomplete": marks}
 }
 
 func (c *naiveCenter) list() []window {

@@ -93,6 +93,8 @@ type checker struct {
 	deadline time.Time
 	want     *expected
 	listed   []window // as the center last gave them
+
+	countedOnly map[senderAt]int64 // the spans that have yet to excuse a call; see excuse
 }
 
 func (c *checker) run(ctx context.Context, records map[string][]string) error {

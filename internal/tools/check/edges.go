@@ -52,11 +52,11 @@ func (c *checker) checkEdges(ctx context.Context, starts []int64) error {
 	var home, abroad shortfall
 	for _, start := range starts {
 		want := c.edgeBounds(start, sending, &home, &abroad)
-		got, err := c.edges(ctx, start, want)
+		got, marks, err := c.edges(ctx, start, want)
 		if err != nil {
 			return err
 		}
-		c.compareEdges(start, want, got, &home, &abroad)
+		c.compareEdges(start, want, got, marks, &home, &abroad)
 	}
 	for i, s := range []shortfall{home, abroad} {
 		c.CutCalls += s.cut
@@ -81,7 +81,9 @@ func (c *checker) awaitCallers(ctx context.Context) (map[senderAt]bool, error) {
 			return nil, err
 		}
 		sending, waiting := map[senderAt]bool{}, false
+		c.countedOnly = map[senderAt]int64{}
 		for _, w := range answer.Windows {
+			c.noteCountedOnly(w)
 			sending[senderAt{caller{region: w.Region}, w.Start.Unix()}] = w.State == applied && w.Spans > 0 && len(w.Incomplete) == 0
 			waiting = waiting || w.State == pending && w.Start.Unix() <= last && (w.Region == c.region || c.want.alongside[w.Region])
 		}
@@ -95,14 +97,14 @@ func (c *checker) awaitCallers(ctx context.Context) (map[senderAt]bool, error) {
 }
 
 // edges asks again while calls are missing and the center says that it has yet to join some.
-func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBounds) (map[key]edge, error) {
+func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBounds) (map[key]edge, []mark.Mark, error) {
 	for w, flagged := c.find(start), c.coarsened(start); ; {
 		var answer struct {
 			Edges      []edge
 			Incomplete []mark.Mark
 		}
 		if err := c.getJSON(ctx, "edges", between(start, start+c.want.length), &answer); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		got, short := map[key]edge{}, false
 		for _, e := range answer.Edges {
@@ -114,13 +116,14 @@ func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBound
 			short = short || !hasFlaggedEnd(k, flagged) && b.home.plus(b.abroad).lacking(got[k].tally()) > 0
 		}
 		joining := slices.ContainsFunc(answer.Incomplete, func(m mark.Mark) bool {
-			return m.Reason.Code != mark.Guessed && m.Reason.Code != mark.MayBeProxied && (w == nil || !slices.Contains(w.Incomplete, m.Reason.String()))
+			lasting := []mark.Code{mark.Guessed, mark.MayBeProxied, mark.CountedOnly, mark.OtherCounted, mark.KeysGivenUp}
+			return !slices.Contains(lasting, m.Reason.Code) && (w == nil || !slices.Contains(w.Incomplete, m.Reason.String()))
 		})
 		if !short || !joining || time.Now().After(c.deadline) {
-			return got, nil
+			return got, answer.Incomplete, nil
 		}
 		if err := pause(ctx); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 }
@@ -162,7 +165,7 @@ func hasFlaggedEnd(k key, flagged map[string]float64) bool {
 	return caller || callee
 }
 
-func (c *checker) compareEdges(start int64, want map[key]edgeBounds, got map[key]edge, home, abroad *shortfall) {
+func (c *checker) compareEdges(start int64, want map[key]edgeBounds, got map[key]edge, marks []mark.Mark, home, abroad *shortfall) {
 	place, flagged := c.place(start), c.coarsened(start)
 	for k := range got {
 		if _, ok := want[k]; !ok && (c.want.services[k.operation] || !c.OtherSenders) {
@@ -176,8 +179,10 @@ func (c *checker) compareEdges(start int64, want map[key]edgeBounds, got map[key
 		b, have := want[k], got[k].tally()
 		c.judge(Edges, have.lacking(b.most) == 0, "%s: %s -> %s has %d calls with %d errors, but at most %d with %d were sent",
 			place, k.service, k.operation, have.total(), have[1], b.most.total(), b.most[1])
-		missing := b.home.lacking(have)
+		all := b.home.plus(b.abroad).lacking(have)
+		excused := c.excuse(start, k, all, marks)
+		missing := max(b.home.lacking(have)-excused, 0)
 		home.add(missing, place, k)
-		abroad.add(b.home.plus(b.abroad).lacking(have)-missing, place, k)
+		abroad.add(all-excused-missing, place, k)
 	}
 }

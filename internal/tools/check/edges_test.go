@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/center/mark"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/load/sent"
 )
@@ -26,6 +27,12 @@ func (s *scene) abroad(windows ...int64) {
 	for _, i := range windows {
 		s.elsewhere = append(s.elsewhere, window{Region: "r2", Start: time.Unix(first+i*length, 0), State: applied, Spans: 1})
 	}
+}
+
+// countOnly has the window of a second say that so many spans of a service were only counted, and its edges have some marks.
+func (s *scene) countOnly(second int64, service string, spans int64, marks ...mark.Code) {
+	w := &s.windows[slices.IndexFunc(s.windows, func(w window) bool { return w.Start.Unix() == first+second/length*length })]
+	w.Coarsened, w.Flagged, s.edgeMarks = true, []flagged{{Service: service, Error: 0.011, GaveUp: []string{lostTraces}, CountedOnly: spans}}, marks
 }
 
 func TestEdges(t *testing.T) {
@@ -68,6 +75,15 @@ func TestEdges(t *testing.T) {
 			s.send(first+125, sent.Unanswered, odd(10)).Behind = 115 * time.Second
 		}, false, ""},
 		{"an unanswered request that cannot have held the caller", func(s *scene) { s.call(70, near, 5, 0); s.send(first+90, sent.Unanswered, odd(90)) }, true, "lacks 5"},
+		{"callees that were only counted", func(s *scene) { s.call(70, near, 500, 200); s.countOnly(70, "callee", 300, mark.CountedOnly) }, false, ""},
+		{"more missing than were only counted", func(s *scene) { s.call(70, near, 500, 199); s.countOnly(70, "callee", 300, mark.CountedOnly) }, true, "lacks 1"},
+		{"only counted, but the answer has no mark", func(s *scene) { s.call(70, near, 500, 200); s.countOnly(70, "callee", 300) }, true, "lacks 300"},
+		{"another service was only counted", func(s *scene) {
+			s.call(70, near, 500, 200)
+			s.countOnly(70, "service1", 300, mark.CountedOnly, mark.KeysGivenUp)
+		}, true, "lacks 300"},
+		{"callers that were only counted", func(s *scene) { s.call(70, near, 500, 200); s.countOnly(130, "service0", 300, mark.KeysGivenUp) }, false, ""},
+		{"one too many, though some were only counted", func(s *scene) { s.call(70, near, 500, 501); s.countOnly(70, "callee", 300, mark.CountedOnly) }, true, "at most 500"},
 		{"a caller due after the sender stopped", func(s *scene) { s.call(170, late, 5, 0) }, false, ""},
 		{"calls that are joined while waiting", func(s *scene) { s.call(70, near, 5, 5); s.joiningFor, s.cfg.Wait = 3, time.Minute }, false, ""},
 	} {
@@ -100,5 +116,17 @@ func TestNoWaitForCallsThatAreNotJudged(t *testing.T) {
 	}
 	if asked := marked - s.joiningFor; asked > len(s.windows) {
 		t.Errorf("it asked %d times for the edges of %d windows", asked, len(s.windows))
+	}
+}
+
+// K720. Nor does the mark that another region only counted some traces.
+func TestNoWaitForCallsWhoseOtherEndWasOnlyCounted(t *testing.T) {
+	s := newScene()
+	s.call(70, sent.Caller{Service: "service0"}, 500, 200)
+	s.countOnly(70, "service0", 300, mark.KeysGivenUp, mark.OtherCounted)
+	s.cfg.Wait = 2 * time.Minute
+	began := time.Now()
+	if result, err := s.run(t); err != nil || !result.Passed || time.Since(began) >= s.cfg.Wait {
+		t.Errorf("after %v: %v, %v", time.Since(began), result, err)
 	}
 }

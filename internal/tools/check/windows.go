@@ -166,15 +166,18 @@ func (c *checker) checkAge() {
 	}
 }
 
-// lostShared is the one loss that touches no count, percentile or shape, and so excuses a service from no check.
-const lostShared = "values shared within a trace"
+// These losses touch no count or percentile, and invent no call. So they excuse a service from no such check.
+const (
+	lostShared = "values shared within a trace"
+	lostTraces = "whole traces"
+)
 
 // coarsened returns the services that a window flags, with the error that it declares for each.
 func (c *checker) coarsened(start int64) map[string]float64 {
 	services := map[string]float64{}
 	if w := c.find(start); w != nil && w.Coarsened {
 		for _, f := range w.Flagged {
-			if !slices.Equal(f.GaveUp, []string{lostShared}) {
+			if len(f.GaveUp) == 0 || slices.ContainsFunc(f.GaveUp, func(what string) bool { return what != lostShared && what != lostTraces }) {
 				services[f.Service] = max(services[f.Service], f.Error)
 			}
 		}

@@ -47,6 +47,7 @@ func (l Layout) Nodes() []config.Node {
 	}
 	center := common
 	center.Role, center.RetainModels, center.RetainSums = pki.Center, s.RetainModels, s.RetainSums
+	center.RemoteWrite, center.Alertmanager, center.Bucket = s.RemoteWrite, s.Alertmanager, s.Bucket
 	for _, r := range l.Regions {
 		center.Regions = append(center.Regions, r.Name)
 	}

@@ -118,7 +118,12 @@ func (r *Running) Signal(p Process, sig syscall.Signal) error {
 func (r *Running) AwaitReady(ctx context.Context, p Process) error {
 	ctx, cancel := context.WithTimeout(ctx, readyWithin)
 	defer cancel()
-	for !ready(ctx, p) {
+	for began := time.Now(); !ready(ctx, p); {
+		if time.Since(began) > bucketWithin {
+			if err := bucketFailure(ctx, p); err != nil {
+				return err
+			}
+		}
 		select {
 		case <-r.child(p).exited:
 			log, _ := os.ReadFile(p.Log)

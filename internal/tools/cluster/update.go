@@ -17,6 +17,7 @@ const (
 	everyNode   scope = iota
 	givenGroups       // the center, and the regions that the command lists
 	givenEdges
+	centers
 	// The added nodes, whose machines may differ from the others. If there are none, it is givenGroups.
 	givenMachines
 )
@@ -41,6 +42,9 @@ var settings = []setting{
 	{flag: "spool-bytes", key: "spool_bytes", scope: givenEdges, field: func(n *config.Node) any { return &n.SpoolBytes }},
 	{flag: "drop-keys", key: "drop_keys", scope: givenEdges, field: func(n *config.Node) any { return &n.DropKeys }},
 	{flag: "dimension", key: "dimensions", scope: givenEdges, field: func(n *config.Node) any { return &n.Dimensions }},
+	{flag: "bucket", key: "bucket", scope: centers, field: func(n *config.Node) any { return &n.Bucket }},
+	{flag: "remote-write", key: "remote_write.url", scope: centers, field: func(n *config.Node) any { return &n.RemoteWrite.URL }},
+	{flag: "alertmanager", key: "alertmanager.urls", scope: centers, field: func(n *config.Node) any { return &n.Alertmanager.URLs }},
 	{flag: "listen", key: "listen", scope: givenMachines, field: func(n *config.Node) any { return &n.Listen }},
 	{flag: "disk-bytes", key: "disk_bytes", scope: givenMachines, field: func(n *config.Node) any { return &n.DiskBytes }},
 	{flag: "memory-bytes", key: "memory_bytes", scope: givenMachines, field: func(n *config.Node) any { return &n.MemoryBytes }},
@@ -149,5 +153,5 @@ func (l Layout) covers(s scope, n config.Node) bool {
 	if n.Role != pki.Edge {
 		return s != givenEdges
 	}
-	return s == everyNode || slices.ContainsFunc(l.Regions, func(r Region) bool { return r.Name == n.Region })
+	return s == everyNode || s != centers && slices.ContainsFunc(l.Regions, func(r Region) bool { return r.Name == n.Region })
 }

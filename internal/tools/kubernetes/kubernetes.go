@@ -19,19 +19,18 @@ import (
 
 const account = "/var/run/secrets/kubernetes.io/serviceaccount/"
 
-// ScaledAway reports whether a pod's StatefulSet goes on without it. A pod is told to stop in the same way when
-// it is only restarted. A set that is deleted or scaled to nothing stops as a whole, and every pod keeps its place.
-func ScaledAway(ctx context.Context, pod string) (bool, error) {
+// Pods returns the names of the pods that a pod's StatefulSet is to have. A pod is told to stop in the same way
+// whether its set goes on without it or it is only restarted. A set that is deleted, or scaled to nothing, has none.
+func Pods(ctx context.Context, pod string) (pods []string, _ error) {
 	dash := strings.LastIndexByte(pod, '-')
-	ordinal, err := strconv.Atoi(pod[dash+1:])
-	if dash < 0 || err != nil {
-		return false, fmt.Errorf("%q is not the name of a StatefulSet's pod", pod)
+	if _, err := strconv.Atoi(pod[dash+1:]); dash < 0 || err != nil {
+		return nil, fmt.Errorf("%q is not the name of a StatefulSet's pod", pod)
 	}
 	token, tokenErr := os.ReadFile(account + "token")
 	namespace, namespaceErr := os.ReadFile(account + "namespace")
 	authority, err := os.ReadFile(account + "ca.crt")
 	if err := errors.Join(tokenErr, namespaceErr, err); err != nil {
-		return false, fmt.Errorf("reading the pod's service account: %w", err)
+		return nil, fmt.Errorf("reading the pod's service account: %w", err)
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
@@ -43,7 +42,10 @@ func ScaledAway(ctx context.Context, pod string) (bool, error) {
 	var scale struct{ Spec struct{ Replicas int } }
 	err = server.GetJSON(ctx, fmt.Sprintf("/apis/apps/v1/namespaces/%s/statefulsets/%s/scale", namespace, pod[:dash]), &scale)
 	if status, ok := errors.AsType[*access.StatusError](err); ok && status.Code == http.StatusNotFound {
-		return false, nil
+		return nil, nil
 	}
-	return 0 < scale.Spec.Replicas && scale.Spec.Replicas <= ordinal, err
+	for i := range scale.Spec.Replicas {
+		pods = append(pods, fmt.Sprint(pod[:dash+1], i))
+	}
+	return pods, err
 }

@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"tracefold/internal/base/version"
 	"tracefold/internal/center/query"
 	"tracefold/internal/edge"
 	"tracefold/internal/link"
@@ -30,15 +32,20 @@ func Center(ctx context.Context, node access.Client, w io.Writer) error {
 		Regions    []query.Region
 		Windows    []query.Window
 		ShortFiles int `json:"short_files"`
+		Version    version.Number
+		Upgrade    string
+	}
+	if err := printBucket(ctx, node, w); err != nil { // first, as a center that cannot read its bucket may answer nothing else
+		return err
 	}
 	for _, path := range []string{"regions", fmt.Sprint("windows?from=", time.Now().Add(-recent).Unix())} {
 		if err := node.GetJSON(ctx, "/tracefold/v1/"+path, &answer); err != nil {
 			return err
 		}
 	}
-	if answer.ShortFiles > 0 {
+	if answer.ShortFiles > 0 || answer.Upgrade != "" {
 		fmt.Fprintln(w, "The center")
-		printShort(w, answer.ShortFiles)
+		printCopiesAndUpgrade(w, answer.ShortFiles, answer.Upgrade)
 	}
 	for _, r := range answer.Regions {
 		fmt.Fprintf(w, "Region %s\n", r.Name)
@@ -50,6 +57,9 @@ func Center(ctx context.Context, node access.Client, w io.Writer) error {
 		beat := r.Heartbeat.Status
 		line(w, "link", "%s of %s, from %s to %s; last heard %s ago", rate(beat.UsedBitsPerSecond), rate(beat.BitsPerSecond),
 			beat.Shipper, r.Heartbeat.Center, since(r.Heartbeat.At))
+		if answer.Version != 0 && beat.Version > answer.Version {
+			line(w, "ahead", "at version %d, so its windows wait until the center has finished an upgrade from %d", beat.Version, answer.Version)
+		}
 		var progress edge.Progress
 		if len(beat.Detail) > 0 {
 			if err := json.Unmarshal(beat.Detail, &progress); err != nil {
@@ -60,7 +70,7 @@ func Center(ctx context.Context, node access.Client, w io.Writer) error {
 			Nodes: beat.Nodes, SpoolBytes: beat.SpoolBytes, SpoolLimit: beat.SpoolLimit, SpoolWindows: beat.SpoolWindows, Progress: progress,
 		})
 	}
-	return nil
+	return printReceivers(ctx, node, w)
 }
 
 // Edge prints a region as one of its nodes sees it, which needs no link.
@@ -128,12 +138,13 @@ func printRegion(w io.Writer, st edge.Status) {
 	if l := st.Load; l.Node != "" {
 		line(w, "load", "%d%% of the limit, by the %s of %s", l.Percent, strings.Replace(l.Of, "cpu", "CPU", 1), l.Node)
 	}
+	for _, name := range slices.Sorted(maps.Keys(st.Spared)) {
+		line(w, "spared", "%s is slow, so the others do its work until it is well: %s", name, st.Spared[name])
+	}
 	if st.Copies == 1 {
 		line(w, "copies", "one only: losing this node's disk loses what is not yet delivered")
 	}
-	if st.ShortFiles > 0 {
-		printShort(w, st.ShortFiles)
-	}
+	printCopiesAndUpgrade(w, st.ShortFiles, st.Upgrade)
 	left := ""
 	if st.SpoolSeconds != nil {
 		left = fmt.Sprintf("; room for %s more", time.Duration(min(*st.SpoolSeconds, 1e9))*time.Second)
@@ -144,6 +155,9 @@ func printRegion(w io.Writer, st edge.Status) {
 		sample = "the sample is 1 trace in " + humanize.Comma(st.Real.SampleOneIn)
 	}
 	line(w, "recall", "reaches back %s; %s", time.Duration(st.Real.RecallSeconds)*time.Second, sample)
+	if st.CountedOnly > 0 {
+		line(w, "overload", "only counts %.0f%% of its traces, and keeps no trees or values of those", math.Ceil(100*st.CountedOnly))
+	}
 	if why := cmp.Or(st.Pushback, st.Refusing); why != "" {
 		line(w, "refusing", "%s", why)
 	}
@@ -153,10 +167,18 @@ func printRegion(w io.Writer, st edge.Status) {
 	if st.Awaited > 0 {
 		line(w, "waiting", "for %d segments on nodes that are away; see `tracefold declare-lost`", st.Awaited)
 	}
+	for _, doubt := range st.Doubts {
+		line(w, "", "%s", doubt)
+	}
 }
 
-func printShort(w io.Writer, files int) {
-	line(w, "copies", "%d stored files are short of a copy: replace no machine until this line is gone", files)
+func printCopiesAndUpgrade(w io.Writer, shortFiles int, upgrade string) {
+	if shortFiles > 0 {
+		line(w, "copies", "%d stored files are short of a copy: replace no machine until this line is gone", shortFiles)
+	}
+	if upgrade != "" {
+		line(w, "upgrade", "%s", upgrade)
+	}
 }
 
 func nodeState(n link.Node, leader string) string {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -52,6 +53,7 @@ func (g *Generator) Profiles(region int, from, to time.Time) iter.Seq[*Profile] 
 	if g.cfg.Variant == ManyProfiles {
 		instances = 10
 	}
+	instances = cmp.Or(g.cfg.Profiled, instances)
 	var sources []source
 	for i := g.cfg.Part; i < len(g.services)*instances; i += g.cfg.Parts {
 		phase := time.Duration(hash(g.cfg.Seed, uint64(region), uint64(i)) % uint64(profilePeriod))
@@ -75,7 +77,7 @@ func (g *Generator) newProfile(s *service, region, instance int, end time.Time) 
 		ignored = 3
 	}
 	return &Profile{Ignored: ignored, Service: s.name, Start: end.Add(-profilePeriod), End: end, service: s,
-		Labels: map[string]string{"service_name": s.name, "version": g.version(s, instance%s.instances), "instance": s.name + "-" + string(rune('0'+instance))},
+		Labels: map[string]string{"service_name": s.name, "version": g.version(s, instance%s.instances), "instance": s.name + "-" + strconv.Itoa(instance)},
 		hot:    s.cause != nil && s.cause.HotFunction != "" && end.After(g.cfg.Onset),
 		code:   hash(g.cfg.Seed, uint64(s.index), 7),
 		seed:   hash(g.salt, uint64(s.index), uint64(region), uint64(instance), uint64(end.UnixNano()))}

@@ -53,6 +53,7 @@ const (
 	minServices = 2 * tiers
 	maxServices = 20_000
 	maxRegions  = 255
+	maxProfiled = 1000
 )
 
 // Config selects a workload. The zero value is one region of the reference workload.
@@ -64,6 +65,8 @@ type Config struct {
 	// more than one, 5% of the traces cross a border.
 	Regions  int
 	Services int
+	// Profiled is how many instances of each service send profiles. Zero leaves that to the variant.
+	Profiled int
 	// Part and Parts keep only one share of the traces and profiles. Parts 0 to
 	// Parts-1 add up to the whole workload.
 	Part, Parts int
@@ -91,6 +94,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("regions must be from 1 to %d, not %d", maxRegions, c.Regions)
 	case c.Services < minServices || c.Services > maxServices:
 		return fmt.Errorf("services must be from %d to %d, not %d", minServices, maxServices, c.Services)
+	case c.Profiled < 0 || c.Profiled > maxProfiled:
+		return fmt.Errorf("the profiled instances must be from 1 to %d, not %d", maxProfiled, c.Profiled)
 	case c.Part < 0 || c.Part >= c.Parts:
 		return fmt.Errorf("there is no part %d of %d; parts are numbered from 0", c.Part, c.Parts)
 	}

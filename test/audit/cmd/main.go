@@ -35,6 +35,7 @@ type runCommand struct {
 	MayCoarsen  bool              `help:"The spool or the link is too small for whole models."`
 	Duration    time.Duration     `default:"10m" help:"How long to send, unless interrupted."`
 	Wait        time.Duration     `default:"5m" help:"How long to wait for the last windows."`
+	SaveOnly    bool              `help:"Leave the record for the command judge."`
 	Record      string            `required:"" placeholder:"FILE" help:"Where to save the record, as gzipped JSON."`
 }
 
@@ -74,7 +75,10 @@ func (c runCommand) Run() error {
 	defer cancel()
 	record := a.Finish(ctx)
 	packed := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(packed).Encode(record), packed.Close(), file.Close(), judge(record))
+	if err = errors.Join(json.NewEncoder(packed).Encode(record), packed.Close(), file.Close()); c.SaveOnly {
+		return err
+	}
+	return errors.Join(err, judge(record))
 }
 
 type judgeCommand struct {

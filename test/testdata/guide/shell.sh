@@ -13,10 +13,21 @@ tracefold() {
   command tracefold "$@"
 }
 
-# The test has made the namespace already, with the strictest rules for pods.
+# No sender has to move away from a pod here, so it need not linger.
+helm() {
+  if [ "${3:-}" = install ]; then
+    set -- "$@" --set config.stop_delay=1s
+  fi
+  command helm "$@"
+}
+
+# The test has made the namespace already, with the strictest rules for pods. It has no kubelet, but a script that runs a command in each pod.
 kubectl() {
   if [ "$*" = "create namespace tracefold" ]; then
     set -- "$@" --dry-run=client
+  elif [ "${3:-} ${5:-}" = "exec --" ]; then
+    "$(dirname "$KUBECONFIG")/exec/$4" "${@:6}"
+    return
   fi
   command kubectl "$@"
 }

@@ -2,6 +2,7 @@ import type { Change, Region } from "../answers";
 import { useApi } from "../api";
 import { age, bits, bytes, clock, few, period, plural, seconds } from "../format";
 import { BadClock, Coverage, Legend, useWindows, WindowStrip } from "../parts/coverage";
+import { FailingNow } from "../parts/live";
 import { Await, Badge, Empty, Meter, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { allUnknown, Flags, lacking, statsColumns, What, When, Where } from "../parts/stats";
@@ -22,6 +23,7 @@ export function Overview() {
       )}
       <Coverage range={view} />
       <Regions />
+      <FailingNow />
       <Changes />
       <Services />
     </>

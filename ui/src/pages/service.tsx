@@ -1,9 +1,10 @@
-import type { Curve, Row, Series } from "../answers";
+import type { Curve, LiveCharts, LiveCurve, Row, Series } from "../answers";
 import { useApi } from "../api";
 import { age, duration, percent, period, plural, rate } from "../format";
 import { HeatMap, linesOf, palette, Plot, useTimeline, type Column, type Line } from "../parts/chart";
 import { Began, Diagnosis } from "../parts/diagnosis";
 import { Doubts, SentAndReceived, useEdges } from "../parts/edges";
+import { useLive } from "../parts/live";
 import { Await, Badge, Choice, Empty, Name, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { aboutEstimates, byHarm, Flags, lacking, statsColumns } from "../parts/stats";
@@ -17,6 +18,10 @@ export const ServicePage = () => (
 );
 
 function Summary({ c, series }: { c: Comparison; series: Series }) {
+  // The live counts are of a whole service's requests, and are not weighted by sampling rates.
+  const empty = !series.total.rate.some(Boolean);
+  const hasLive = !param("operation") && !series.estimated && (series.role === "served" || (empty && !param("role")));
+  const live = useLive("live", hasLive ? { service: param("service") } : undefined) ?? undefined;
   // A call to a service that is dead counts in its caller's region, which need not be one that changed.
   const silent = c.change?.shifts.some((s) => s.measure === "rate" && s.after < s.before);
   const callers = (
@@ -29,7 +34,7 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
     />
   );
   // Subject says that there are no spans. Calls that nothing answered may still name the service.
-  if (!series.total.rate.some(Boolean)) {
+  if (empty) {
     return (
       <>
         {c.change && (
@@ -37,6 +42,7 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
             <Began c={c} />
           </section>
         )}
+        {live?.total.rate.some(Boolean) && <Charts series={series} c={c} live={live} />}
         {callers}
         <SentAndReceived c={c} />
       </>
@@ -48,7 +54,7 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
   return (
     <>
       <Diagnosis comparison={c} />
-      <Charts series={series} c={c} />
+      <Charts series={series} c={c} live={live} />
       <Breakdown c={c} id="operations" by="operation" title="Requests served" href={operation} keep={served} />
       <Breakdown
         c={c}
@@ -91,12 +97,12 @@ function regionStyles(regions: Curve[], changed: string[]) {
   ];
 }
 
-function Charts({ series, c: { since, region } }: { series: Series; c: Comparison }) {
+function Charts({ series, live, c: { since, region } }: { series: Series; live?: LiveCharts; c: Comparison }) {
   const view = useView();
   const timeline = useTimeline(series, since);
   const split = param("split") || (region ? "region" : "total");
   const fine = useTimeline(series.timeline ?? series, since);
-  const plot = (id: Column, title: string, show: (n: number) => string, colour: string) => {
+  const plot = (id: Column & keyof LiveCurve, title: string, show: (n: number) => string, colour: string) => {
     const detail = (id === "rate" || id === "errors") && series.timeline;
     const [curves, steps] = detail ? [detail, fine] : [series, timeline];
     const lines: Line[] =
@@ -105,8 +111,21 @@ function Charts({ series, c: { since, region } }: { series: Series; c: Compariso
             linesOf(curve, id, { ...style, label: curve.name }, steps),
           )
         : linesOf(curves.total, id, { label: "total", colour }, steps);
+    const styled = (curve: LiveCurve) => ({
+      label: curve.name,
+      values: curve[id],
+      colour: curve.name ? (lines.find((l) => l.label === curve.name)?.colour ?? "#8a93a366") : colour,
+    });
     return (
       <Plot
+        lane={
+          live && {
+            from: live.from,
+            step: live.step,
+            lacking: live.lacking,
+            lines: (split === "region" ? live.regions : [live.total]).map(styled),
+          }
+        }
         id={id}
         title={series.estimated ? `${title}, estimated` : title}
         hint={`Every ${age(curves.step)}${detail && detail.flat ? ", but by window before the upgrade" : ""}`}
@@ -144,20 +163,22 @@ function Charts({ series, c: { since, region } }: { series: Series; c: Compariso
         {plot("errors", "Error rate", percent, palette[4]!)}
         {plot("p50", "p50", duration, palette[2]!)}
         {plot("p99", "p99", duration, palette[1]!)}
-        <HeatMap
-          series={series}
-          timeline={timeline}
-          open={({ from, to }, least, most) =>
-            go(
-              link("traces", {
-                ...between(from, to),
-                vs: "",
-                min_duration: least ? duration(least) : "",
-                max_duration: duration(most),
-              }),
-            )
-          }
-        />
+        {series.total.rate.some(Boolean) && (
+          <HeatMap
+            series={series}
+            timeline={timeline}
+            open={({ from, to }, least, most) =>
+              go(
+                link("traces", {
+                  ...between(from, to),
+                  vs: "",
+                  min_duration: least ? duration(least) : "",
+                  max_duration: duration(most),
+                }),
+              )
+            }
+          />
+        )}
       </div>
     </>
   );

@@ -2,10 +2,11 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import uPlot from "uplot";
 import type { Curve, Grid, Mark, Series } from "../answers";
-import { clock, dateTime, duration, period, whole, zoneOffset } from "../format";
+import { age, clock, dateTime, duration, few, period, whole, zoneOffset } from "../format";
 import { between, go, here } from "../url";
 import { useView, type Range } from "../view";
 import { rangeOf, useWindows, warnings } from "./coverage";
+import { aboutLive } from "./live";
 import { Badge } from "./panel";
 
 export interface Line {
@@ -15,6 +16,14 @@ export interface Line {
   dashed?: boolean;
   /** It is left out of the legend. */
   quiet?: boolean;
+}
+
+/** The live counts that follow a chart's windows. They have a strip to its right, with a time scale of its own. */
+export interface Lane {
+  from: number;
+  step: number;
+  lines: Line[];
+  lacking: string[];
 }
 
 /** What all charts of a page share. */
@@ -104,7 +113,41 @@ function drawSplit(u: uPlot, { since }: Timeline) {
   u.ctx.fillRect(Math.round(u.valToPos(since, "x", true)), u.bbox.top, uPlot.pxRatio, u.bbox.height);
 }
 
+const laneGap = 12;
+const laneWidth = (chart: number) => Math.round(Math.min(chart / 4, 160));
+
+function drawLane(u: uPlot, { from, step, lines }: Lane) {
+  const { ctx, bbox } = u;
+  const px = uPlot.pxRatio;
+  const [left, width] = [bbox.left + bbox.width + laneGap * px, laneWidth(u.width) * px];
+  const steps = lines[0]?.values.length ?? 0;
+  ctx.save();
+  ctx.fillStyle = "#3b82f614";
+  ctx.fillRect(left, bbox.top, width, bbox.height);
+  ctx.setLineDash([3 * px, 3 * px]);
+  [ctx.strokeStyle, ctx.lineWidth] = [ink, px];
+  ctx.strokeRect(left, bbox.top, width, bbox.height);
+  ctx.setLineDash([]);
+  for (const { values, colour } of lines) {
+    const at = (i: number) => [left + (width * (i + 0.5)) / steps, u.valToPos(values[i]!, "y", true)] as const;
+    const known = [...values.keys()].filter((i) => values[i] != null);
+    ctx.fillStyle = ctx.strokeStyle = colour;
+    ctx.beginPath();
+    for (const i of known) ctx[values[i - 1] == null ? "moveTo" : "lineTo"](...at(i));
+    ctx.stroke();
+    for (const [x, y] of known.map(at)) ctx.fillRect(x - px, y - px, 2 * px, 2 * px);
+  }
+  [ctx.fillStyle, ctx.font] = [ink, `${11 * px}px system-ui, sans-serif`];
+  [ctx.textAlign, ctx.textBaseline] = ["right", "top"];
+  const caption = width > 110 * px ? `live from ${clock(from).slice(-8)}` : `live, ${age(steps * step)}`;
+  ctx.fillText(caption, left + width, bbox.top + bbox.height + 4 * px);
+  ctx.restore();
+}
+
+const highest = (lane?: Lane) => Math.max(0, ...(lane?.lines.flatMap((l) => l.values.map((v) => v ?? 0)) ?? []));
+
 interface PlotProps {
+  lane?: Lane;
   id: string;
   title: string;
   timeline: Timeline;
@@ -120,8 +163,13 @@ interface PlotProps {
   hint?: string;
 }
 
-function options(props: PlotProps, width: number, hover: (at?: { step: number; y: number }) => void): uPlot.Options {
-  const { timeline, lines, show, scale, ticks, paint } = props;
+function options(
+  latest: { current: PlotProps },
+  width: number,
+  hover: (at?: { step: number; y: number }) => void,
+): uPlot.Options {
+  const { timeline, lines, show, scale, ticks, paint, lane } = latest.current;
+  const top = (max: number | null) => 1.08 * Math.max(max ?? 0, highest(latest.current.lane)) || 0.01;
   const { from, step, steps } = timeline.grid;
   const to = from + step * steps;
   const label = (t: number, apart: number) => dateTime(t).slice(to - from > 86400 ? 5 : 11, apart < 60 ? 19 : 16);
@@ -132,7 +180,7 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
   return {
     width,
     height: 150,
-    padding: [8, 26, 0, 0],
+    padding: [8, lane ? laneGap + laneWidth(width) + 1 : 26, 0, 0],
     legend: { show: false },
     tzDate: (t) => uPlot.tzDate(new Date((t + zoneOffset(t)) * 1000), "Etc/UTC"),
     cursor: {
@@ -140,14 +188,18 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
       drag: { x: true, y: false, setScale: false, dist: 6 },
       sync: { key: "page", filters: { pub: (type) => type === "mousemove" || type === "mouseleave" } },
     },
-    scales: { x: { range: [from, to] }, y: scale ?? { range: (_, __, max) => [0, max ? 1.08 * max : 0.01] } },
+    scales: { x: { range: [from, to] }, y: scale ?? { range: (_, __, max) => [0, top(max)] } },
     axes: [
       {
         ...axis,
         size: 22,
         space: 58,
         incrs: labelSteps,
-        values: (_, splits, __, ___, apart) => splits.map((t) => label(t, apart)),
+        values: (_, splits, __, ___, apart) => splits.map((t) => (t == null ? "" : label(t, apart))),
+        // A label at the very end would run into the lane's.
+        ...(lane && {
+          filter: (u, splits) => splits.map((t) => (u.valToPos(to, "x") - u.valToPos(t, "x") < 14 ? null : t)),
+        }),
       },
       {
         ...axis,
@@ -169,7 +221,11 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
     ],
     hooks: {
       drawClear: [(u) => drawBands(u, timeline)],
-      draw: [(u) => paint?.(u), (u) => drawSplit(u, timeline)],
+      draw: [
+        (u) => paint?.(u),
+        (u) => drawSplit(u, timeline),
+        (u) => latest.current.lane && drawLane(u, latest.current.lane),
+      ],
       setCursor: [
         (u) => hover(u.cursor.idx == null ? undefined : { step: u.cursor.idx, y: u.posToVal(u.cursor.top!, "y") }),
       ],
@@ -192,27 +248,34 @@ export function Plot(newest: PlotProps) {
     addEventListener("mouseup", () => setTimeout(() => setHeld(undefined)), { once: true });
   };
   const props = held ?? newest;
-  const { id, title, timeline, lines, show, describe, hint } = props;
+  const { id, title, timeline, lines, show, describe, hint, lane } = props;
   const { box, width } = useWidth();
   const [at, setAt] = useState<{ step: number; y: number }>();
   const { grid } = timeline;
   const { from, step } = grid;
   const latest = useRef(props);
   latest.current = props;
-  const drawn = [timeline.since, JSON.stringify(timeline.bands), ...lines.map((l) => l.label)].join();
+  const drawn = [timeline.since, !!lane, JSON.stringify(timeline.bands), ...lines.map((l) => l.label)].join();
+  const chart = useRef<uPlot>(undefined);
   useEffect(() => {
     if (!width) return;
     const { lines, click } = latest.current;
     const middles = Array.from({ length: grid.steps }, (_, i) => from + (i + 0.5) * step);
-    const u = new uPlot(options(latest.current, width, setAt), [middles, ...lines.map((l) => l.values)], box.current!);
+    const u = new uPlot(options(latest, width, setAt), [middles, ...lines.map((l) => l.values)], box.current!);
     u.over.addEventListener("click", () => {
       const { idx, top = 0 } = u.cursor;
       if (idx == null) return;
       if (click) click(idx, u.posToVal(top, "y"));
       else go(here({ since: from + idx * step, around: "", vs: "" }));
     });
+    chart.current = u;
     return () => u.destroy();
   }, [box, width, from, step, grid, drawn]);
+  // The lane changes every few seconds, and a new chart would lose the cursor.
+  const inLane = JSON.stringify(lane);
+  useEffect(() => {
+    if (inLane) chart.current?.setData(chart.current.data);
+  }, [inLane]);
   const start = at && from + at.step * step;
   const value = (l: Line) => (at && l.values[at.step] != null ? show(l.values[at.step]!) : at ? "–" : "");
   return (
@@ -236,8 +299,23 @@ export function Plot(newest: PlotProps) {
                 </span>
               ))}
         {lines.some((l) => l.quiet) && <span>other regions are grey</span>}
+        {lane && <Newest lane={lane} show={show} />}
       </div>
     </figure>
+  );
+}
+
+/** The lane's last figure, if it has one line. A figure that is older than a few ticks would not be live. */
+function Newest({ lane, show }: { lane: Lane; show: (n: number) => string }) {
+  const newest = lane.lines.length === 1 ? lane.lines[0]!.values.slice(-2).findLast((v) => v != null) : undefined;
+  return (
+    <span class="live">
+      <Badge kind="provisional" title={aboutLive}>
+        live, provisional
+      </Badge>{" "}
+      {newest != null && <b>{show(newest)}</b>}{" "}
+      {lane.lacking.length > 0 && <Badge kind="incomplete">lacks counts of {few(lane.lacking)}</Badge>}
+    </span>
   );
 }
 

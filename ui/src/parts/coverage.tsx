@@ -101,7 +101,22 @@ export function Coverage(props: { range: Range; label?: string; quiet?: boolean 
     <>
       {unknown.length > 0 && <Notice level="warn">The center knows no region named {unknown.join(", ")}.</Notice>}
       <Windows {...props} />
+      <Widened {...props} />
     </>
+  );
+}
+
+function Widened({ range, label = "This range" }: Parameters<typeof Coverage>[0]) {
+  const { sums, details } = useWindows(range).data?.widened ?? {};
+  const steps = [
+    sums && `${sums} for counts and percentiles`,
+    details && `${details} for profiles and attribute values`,
+  ];
+  if (!sums && !details) return null;
+  return (
+    <div class="coverage muted">
+      {label} is widened to the steps that are kept at its age: {steps.filter(Boolean).join(", and ")}.
+    </div>
   );
 }
 

@@ -26,6 +26,9 @@ export function Header({ all, asOf, refresh }: Props) {
       <a href={link("search", about(""))} aria-current={page() === "search" ? "page" : undefined}>
         Search
       </a>
+      <a href={link("costs", about(""))} aria-current={page() === "costs" ? "page" : undefined}>
+        Costs
+      </a>
       <Search />
       <Freshness regions={all} />
       <Regions all={all} />

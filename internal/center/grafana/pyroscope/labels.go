@@ -107,7 +107,7 @@ func (s *server) GetProfileStats(ctx context.Context, _ *connect.Request[typesv1
 		if r.Epoch == 0 {
 			continue
 		}
-		if oldest := clock.Later(r.First, r.ModelsFrom).UnixMilli(); !answer.DataIngested || oldest < answer.OldestProfileTime {
+		if oldest := clock.Later(r.First, r.DetailsFrom).UnixMilli(); !answer.DataIngested || oldest < answer.OldestProfileTime {
 			answer.OldestProfileTime = oldest
 		}
 		answer.DataIngested, answer.NewestProfileTime = true, max(answer.NewestProfileTime, r.Next.UnixMilli())

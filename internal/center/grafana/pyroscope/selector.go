@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"tracefold/internal/center/grafana"
+	"tracefold/internal/center/mark"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/stacks"
@@ -73,6 +74,7 @@ func compareKeys(a, b seriesKey) int { return slices.Compare(a[:], b[:]) }
 type selector struct {
 	matchers []*labels.Matcher
 	grafana.Range
+	pending []string        // the warnings, if the request's range goes on past that part
 	skipped map[string]bool // services that a look-up need not read again
 }
 
@@ -107,6 +109,15 @@ func (s *server) selector(ctx context.Context, text string, start, end int64) (s
 		to = time.UnixMilli(end)
 	}
 	sel.Range, err = s.data.Delivered(ctx, time.UnixMilli(start), to, func(region string) bool { return sel.allows(labelRegion, region) })
+	if len(sel.Regions) > 0 && to.After(sel.Last) {
+		sel.pending = []string{sel.Undelivered()}
+	}
+	// An empty range is not read, so no gap would name the regions that have yet to deliver their first window.
+	for _, region := range sel.Regions {
+		if sel.Empty() && region.Epoch == 0 {
+			sel.pending = append(sel.pending, region.Name+" is pending: "+mark.NeverDelivered.Reason().String())
+		}
+	}
 	return sel, err
 }
 
@@ -119,12 +130,16 @@ type selection interface {
 }
 
 // selectorOf also returns the type of time that is asked for, as package stacks names it.
+// If no window of the range is delivered yet, an empty answer would read as "no profiles", so that is an error.
 func (s *server) selectorOf(ctx context.Context, r selection) (sel selector, measure string, err error) {
 	i := slices.IndexFunc(profileTypes, func(t *typesv1.ProfileType) bool { return t.GetID() == r.GetProfileTypeID() })
 	if i < 0 {
 		return sel, "", invalid("there is no profile type %.100q; tracefold keeps %s and %s", r.GetProfileTypeID(), profileTypes[0].GetID(), profileTypes[1].GetID())
 	}
 	sel, err = s.selector(ctx, r.GetLabelSelector(), r.GetStart(), r.GetEnd())
+	if err == nil && sel.Empty() && len(sel.pending) > 0 {
+		err = grafana.ErrNoPoints(sel.pending)
+	}
 	sel.matchers = append(sel.matchers, labels.MustNewMatcher(labels.MatchEqual, labelType, r.GetProfileTypeID()))
 	return sel, profileTypes[i].GetSampleType(), err
 }

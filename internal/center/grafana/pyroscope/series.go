@@ -129,7 +129,7 @@ func (s *server) SelectSeries(ctx context.Context, r *connect.Request[querierv1.
 	if err == nil {
 		answer.Series, err = g.draw(ctx, r.Msg.GetLimit())
 	}
-	return respond(answer, api.Warnings(coverage), err)
+	return respond(answer, append(api.Warnings(coverage), sel.pending...), err)
 }
 
 func checkSeries(r *querierv1.SelectSeriesRequest) (err error) {

@@ -105,6 +105,7 @@ func (s *server) flameGraph(ctx context.Context, requests ...*querierv1.SelectMe
 	var sides []*merged
 	var mergers []*stacks.Merger
 	var nodes int64
+	var pending []string // nearly every range ends at the present, so this stays out of the root's name
 	gaps, lacks := false, false
 	for _, r := range requests {
 		m, err := s.merge(ctx, r)
@@ -112,21 +113,23 @@ func (s *server) flameGraph(ctx context.Context, requests ...*querierv1.SelectMe
 			return nil, nil, err
 		}
 		sides, mergers, nodes = append(sides, m), append(mergers, m.mergers...), cmp.Or(nodes, r.GetMaxNodes())
-		warnings = slices.Concat(warnings, api.Warnings(m.coverage), m.caveats)
+		warnings, pending = slices.Concat(warnings, api.Warnings(m.coverage), m.caveats), append(pending, m.pending...)
 		gaps, lacks = gaps || len(m.coverage.Gaps)+len(m.caveats) > 0, lacks || len(m.coverage.Incomplete) > 0
 	}
 	t := newTree()
-	stacks.ShareTitles(mergers...)
-	for side, m := range sides {
-		for _, merger := range m.mergers {
-			merger.Stacks(func(st stacks.Stack) {
-				if m.allows(labelService, st.Service) && m.allows(labelVersion, st.Version) {
-					t.add(side, st.Frames, st.Nanos)
-				}
-			})
+	err := s.data.Work(ctx, func() error {
+		stacks.ShareTitles(mergers...)
+		for side, m := range sides {
+			for _, merger := range m.mergers {
+				merger.Stacks(func(st stacks.Stack) {
+					if m.allows(labelService, st.Service) && m.allows(labelVersion, st.Version) {
+						t.add(side, st.Frames, st.Nanos)
+					}
+				})
+			}
 		}
-	}
-	err := query.Show(ctx, t.bytes())
+		return query.Show(ctx, t.bytes())
+	})
 	root := "total"
 	switch {
 	case err != nil:
@@ -138,15 +141,15 @@ func (s *server) flameGraph(ctx context.Context, requests ...*querierv1.SelectMe
 	case gaps || lacks:
 		root = fmt.Sprintf("total (lacks data: %.300s)", strings.Join(warnings, "; "))
 	}
-	return t.flame(root, len(sides), nodes), warnings, nil
+	return t.flame(root, len(sides), nodes), append(warnings, slices.Compact(pending)...), nil
 }
 
 func (s *server) SelectMergeStacktraces(
 	ctx context.Context, r *connect.Request[querierv1.SelectMergeStacktracesRequest],
 ) (*connect.Response[querierv1.SelectMergeStacktracesResponse], error) {
 	if format := r.Msg.GetFormat(); format == querierv1.ProfileFormat_PROFILE_FORMAT_PPROF {
-		p, err := s.pprof(ctx, r.Msg)
-		return respond(&querierv1.SelectMergeStacktracesResponse{Pprof: &querierv1.PprofProfile{Profile: p}}, nil, err)
+		p, warnings, err := s.pprof(ctx, r.Msg)
+		return respond(&querierv1.SelectMergeStacktracesResponse{Pprof: &querierv1.PprofProfile{Profile: p}}, warnings, err)
 	} else if format > querierv1.ProfileFormat_PROFILE_FORMAT_FLAMEGRAPH {
 		return nil, unsupported("tracefold gives stacks only as a flame graph or as a pprof")
 	}
@@ -170,40 +173,40 @@ func (s *server) Diff(ctx context.Context, r *connect.Request[querierv1.DiffRequ
 
 // SelectMergeProfile is the older way to ask SelectMergeStacktraces for a pprof.
 func (s *server) SelectMergeProfile(ctx context.Context, r *connect.Request[querierv1.SelectMergeProfileRequest]) (*connect.Response[googlev1.Profile], error) {
-	p, err := s.pprof(ctx, &querierv1.SelectMergeStacktracesRequest{
+	p, warnings, err := s.pprof(ctx, &querierv1.SelectMergeStacktracesRequest{
 		ProfileTypeID: r.Msg.GetProfileTypeID(), LabelSelector: r.Msg.GetLabelSelector(), Start: r.Msg.GetStart(), End: r.Msg.GetEnd(),
 		StackTraceSelector: r.Msg.GetStackTraceSelector(), ProfileIdSelector: r.Msg.GetProfileIdSelector(), TraceIdSelector: r.Msg.GetTraceIdSelector(),
 	})
-	return respond(p, nil, err)
+	return respond(p, warnings, err)
 }
 
-// pprof returns the profile of /tracefold/v1/profile, whose comments say what it lacks.
-func (s *server) pprof(ctx context.Context, r *querierv1.SelectMergeStacktracesRequest) (*googlev1.Profile, error) {
+// pprof returns the profile of /tracefold/v1/profile, whose comments say what it lacks in the delivered part of its range.
+func (s *server) pprof(ctx context.Context, r *querierv1.SelectMergeStacktracesRequest) (_ *googlev1.Profile, warnings []string, _ error) {
 	sel, measure, err := s.stacksSelector(ctx, r)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if slices.ContainsFunc(sel.matchers, func(m *labels.Matcher) bool {
 		return (m.Name == labelService || m.Name == labelVersion) && (sel.only(m.Name) == "" || !m.Matches(sel.only(m.Name)))
 	}) {
-		return nil, unsupported("a pprof is of one service or of all, and of one version or of all")
+		return nil, nil, unsupported("a pprof is of one service or of all, and of one version or of all")
 	}
 	answer, queries := &googlev1.Profile{}, sel.queries(measure, sel.listed(labelService))
 	if len(queries) == 0 {
-		return answer, nil
+		return answer, sel.pending, nil
 	}
 	p, err := s.data.Pprof(ctx, queries[0], api.Warnings)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	in, err := gzip.NewReader(bytes.NewReader(p.File))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	plain, err := io.ReadAll(in)
 	const copies = 16 // as messages, and as JSON
 	if err = cmp.Or(err, query.Show(ctx, copies*int64(len(plain)))); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return answer, answer.UnmarshalVT(plain)
+	return answer, sel.pending, answer.UnmarshalVT(plain)
 }

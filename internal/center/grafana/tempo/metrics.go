@@ -81,7 +81,9 @@ func (s *server) metricsRange(r *request) (any, error) {
 
 func (s *server) graph(r *request, m *metricsQuery, from, to time.Time, length time.Duration, exemplars int) (_ any, err error) {
 	if length == 0 {
-		length = to.Sub(from) / defaultSteps
+		if length = to.Sub(from) / defaultSteps; m.rings == nil {
+			length = roundUp(length, query.StoredStep(length))
+		}
 	}
 	switch {
 	case m.Compare != nil:
@@ -121,12 +123,15 @@ func roundUp(d, unit time.Duration) time.Duration {
 	return max((min(d, longest)+unit-1)/unit, 1) * unit
 }
 
-// shortestStep returns the shortest step that cuts no window, though their length may have changed.
+// shortestStep returns the shortest step that cuts no window, though their length may have changed, and none of the longer steps in which old sums are kept.
 func (m *metricsQuery) shortestStep() time.Duration {
 	var lengths []time.Duration
 	for _, r := range m.Regions {
 		if r.Epoch > 0 {
 			lengths = append(lengths, r.Lengths(m.From, m.To)...)
+			for _, run := range r.CoarseRuns(m.From, m.To) {
+				lengths = append(lengths, run.Step)
+			}
 		}
 	}
 	longest := slices.Max(append(lengths, time.Millisecond))
@@ -165,9 +170,15 @@ func (s *server) read(ctx context.Context, m *metricsQuery, first int, length ti
 	} else if len(m.outages) > 0 || q.WithoutLost {
 		q.By |= query.ByRegion
 	}
+	// A histogram that is thinned to some quantiles cannot be cut or added to another. Rows whose dimensions are Unknown come apart from the rest.
+	if !m.testsDurations() && len(m.apart)+len(q.ByDimensions) == 0 && len(m.outages) == 0 && len(m.Quantiles) > 0 {
+		q.Quantiles = slices.Sorted(slices.Values(m.Quantiles))
+	}
 	found, err := s.data.Sums(ctx, q)
 	if err != nil {
 		return err
+	} else if slices.ContainsFunc(found.Incomplete, query.LacksExactCounts) {
+		return errNoRoots
 	}
 	grafana.AddCoverage(&m.coverage, found.Coverage)
 	for _, row := range found.Series {
@@ -188,6 +199,8 @@ func (s *server) read(ctx context.Context, m *metricsQuery, first int, length ti
 	}
 	return nil
 }
+
+var errNoRoots = invalid("an earlier release summed some of these windows, without telling root spans apart")
 
 // The values of a label for the spans that lack an attribute, and for those whose value the sums did not keep.
 const noValue, unknownValue = "nil", "(unknown)"
@@ -273,7 +286,7 @@ func (m *metricsQuery) judge(to time.Time, cut bool, estimates string) (lacks, l
 	case (cut || to.After(m.Last)) && m.rings != nil:
 		lines = append(lines, "the spans that ended after "+m.Last.UTC().Format(time.RFC3339)+" may not have arrived yet, and are left out")
 	case to.After(m.Last):
-		lines = append(lines, "the windows after "+m.Last.UTC().Format(time.RFC3339)+" are not delivered yet")
+		lines = append(lines, m.Undelivered())
 	case m.Empty():
 		lines = append(lines, "the regions that the query selects have no history in this range")
 	}

@@ -129,3 +129,22 @@ func TestWindowsThatStillWaitForLateSpansAreNotDrawnAsZero(t *testing.T) {
 		}
 	})
 }
+
+// Every trace has a root in front, and one span below it in back. The archive refuses to count, as it does for a viewer.
+func TestRootSpansAreCountedFromTheSums(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCenter(t, 0)
+		for q, like := range map[string]string{
+			`{ nestedSetParent < 0 && true } | rate() by (status)`:                       `{ .service.name = "front" } | rate() by (status)`,
+			`{ nestedSetParent >= 0 } | count_over_time() by (name)`:                     `{ .service.name = "back" } | count_over_time() by (name)`,
+			`{ span:parentID = nil } | histogram_over_time(duration)`:                    `{ .service.name = "front" } | histogram_over_time(duration)`,
+			`{ nestedSetParent < 0 || status = error } | count_over_time()`:              `{ .service.name = "front" || status = error } | count_over_time()`,
+			`{ nestedSetParent >= 0 && span.http.status_code = 503 } | rate() by (name)`: `{ span.http.status_code = 503 } | rate() by (name)`,
+		} {
+			want, _ := c.graph(like, "step", "1m")
+			if got, _ := c.graph(q, "step", "1m"); got != want || got == "" {
+				t.Errorf("%s gives\n%s, want\n%s", q, got, want)
+			}
+		}
+	})
+}

@@ -62,7 +62,7 @@ func (k *modelKey) test(c search.Condition) (rowTest, error) {
 func forModels(q *traceql.Query) *metricsQuery {
 	m := newMetricsQuery(q, nil)
 	m.key = new(modelKey)
-	if m.plan(q) != nil || m.service == "" || m.key.key == "" || m.readsDurations() {
+	if m.plan(q) != nil || m.service == "" || m.key.key == "" || m.readsDurations() || m.reads(rootColumn) {
 		return nil
 	}
 	return m

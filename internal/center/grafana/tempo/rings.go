@@ -129,6 +129,9 @@ func (s *server) readRings(ctx context.Context, m *metricsQuery, from, to time.T
 		counts[r.Name] = count
 		return false
 	})
+	if m.Function == traceql.Rate {
+		m.beginWithRegions(counts)
+	}
 	found, err := s.real.CountRings(ctx, counts)
 	if errors.Is(err, query.ErrForbidden) {
 		return fmt.Errorf("%w: this query needs a count of real spans, as %s", err, m.notInSums)
@@ -157,6 +160,26 @@ func (s *server) readRings(ctx context.Context, m *metricsQuery, from, to time.T
 		m.keepCompared(slices.Sorted(maps.Keys(wide)))
 	}
 	return s.noteWindows(ctx, m)
+}
+
+// beginWithRegions shortens the step in which the oldest region began, as the sums do, so that a rate is not spread over the time before.
+// If that is the only step, the counts leave out the spans that ended earlier.
+func (m *metricsQuery) beginWithRegions(counts map[string]search.Count) {
+	began := m.To
+	for _, r := range m.Regions {
+		began = clock.Earlier(began, r.First)
+	}
+	i := slices.IndexFunc(m.steps, func(s step) bool { return s.start.Before(began) && began.Before(s.end) })
+	if i < 0 {
+		return
+	}
+	m.steps[i].start = began
+	for region, count := range counts {
+		if count.Step == 0 {
+			count.From = began.UnixNano()
+			counts[region] = count
+		}
+	}
 }
 
 func (m *metricsQuery) wholeRange(region string) ledger.Range {

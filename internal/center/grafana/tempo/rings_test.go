@@ -41,7 +41,7 @@ func TestACountInTheRingsHasTheMarksThatAreTrueOfThem(t *testing.T) {
 			`.tracefold.region = "r2"`: "bad clock", `.tracefold.region = "r2" && .service.name = "front"`: "",
 			`.tracefold.region = "r3"`: mark.LateTurnedAway.Sentence(),
 		} {
-			q := "{ nestedSetParent < 0 && " + conditions + " } | count_over_time()"
+			q := `{ span:parentID != "0000000000000001" && ` + conditions + " } | count_over_time()"
 			got, graph := c.graph(q, "step", "1m")
 			one := tempotest.Get[tempotest.Instant](c.Client, "metrics/query", c.during("q", q)...)
 			if !strings.Contains(graph.Message, want) || (graph.Message == "") != (want == "") || strings.Contains(string(one.Series[0].Labels), "warning") == (want == "") {
@@ -51,7 +51,7 @@ func TestACountInTheRingsHasTheMarksThatAreTrueOfThem(t *testing.T) {
 				t.Errorf("%s draws zeros for spans that are still to come: %s", q, got)
 			}
 		}
-		if _, graph := c.graph(`{ nestedSetParent < 0 && .tracefold.region = "r2" } | rate()`, "step", "7h"); !strings.Contains(graph.Message, "are left out") {
+		if _, graph := c.graph(`{ span:parentID != "0000000000000001" && .tracefold.region = "r2" } | rate()`, "step", "7h"); !strings.Contains(graph.Message, "are left out") {
 			t.Errorf("a step that has not ended says %q", graph.Message)
 		}
 	})

@@ -24,6 +24,9 @@ type column struct {
 // keyColumn stands for the key of a rowFilter.
 var keyColumn = column{dimension: "the key"}
 
+// rootColumn has the ParentID of a root, and one other value for all other spans.
+var rootColumn = column{by: query.ByRoot}
+
 var labelColumns = map[search.Field]query.By{
 	traceql.Region: query.ByRegion, search.Service: query.ByService, search.Name: query.ByName, search.Kind: query.ByKind, search.Status: query.ByStatus,
 }
@@ -57,7 +60,7 @@ func columnOf(f traceql.Field, dimensions []string) (column, error) {
 		return column{dimension: key}, nil
 	}
 	if f.Field == search.ParentID {
-		return column{}, invalid("the sums do not know a span's parent or whether it is a root; for the requests that services take, use kind = server")
+		return column{}, invalid("the sums know whether a span is a root, but not its parent")
 	}
 	known := []string{"resource.service.name", "resource." + traceql.KeyRegion, "name", "kind", "status"}
 	for _, key := range dimensions {
@@ -78,6 +81,11 @@ func (c column) of(l *query.Labels) string {
 		return kindName(l.Kind)
 	case query.ByStatus:
 		return search.StatusNames[l.Status]
+	case query.ByRoot:
+		if l.Root {
+			return search.NoParent
+		}
+		return "another span"
 	}
 	return l.Dimensions.Value(c.dimension)
 }
@@ -187,7 +195,9 @@ func (f *rowFilter) comparison(c search.Condition, columns *[]column) (rowTest, 
 		return f.key.test(c)
 	}
 	col, err := columnOf(traceql.FieldOf(c), f.dimensions)
-	if err != nil {
+	if c.Field == search.ParentID && c.Value == search.NoParent && (c.Op == "" || c.Op == search.Equal || c.Op == search.NotEqual) {
+		col = rootColumn
+	} else if err != nil {
 		return nil, err
 	}
 	if !slices.Contains(*columns, col) {
@@ -204,6 +214,11 @@ func (f *rowFilter) comparison(c search.Condition, columns *[]column) (rowTest, 
 }
 
 func (f *rowFilter) takes(by query.By, l query.Labels) bool { return f.single[column{by: by}].pass(&l) }
+
+// reads reports whether any test needs a column.
+func (f *rowFilter) reads(col column) bool {
+	return f.single[col] != nil || slices.Contains(f.apart, col)
+}
 
 func (f *rowFilter) takesRegion(name string) bool {
 	return f.takes(query.ByRegion, query.Labels{Region: name})
@@ -223,6 +238,8 @@ func (f *rowFilter) question(within query.Filter, by []column) query.SumsQuery {
 			}
 		case query.ByKind, query.ByStatus:
 			q.MatchSpan = f.spanTest()
+		case query.ByRoot:
+			q.MatchRoot = func(root bool) bool { return tests.pass(&query.Labels{Root: root}) }
 		case 0:
 			if col == keyColumn { // the sums cannot test it
 				continue
@@ -258,9 +275,10 @@ func (f *rowFilter) spanTest() func(span.Kind, span.Status) bool {
 
 // labelsOf returns the labels of the row that counts a real span, as far as some columns and the filter read them, and whether the filter takes the span.
 func (f *rowFilter) labelsOf(e archive.Example, by []column) (*query.Labels, bool) {
-	l := &query.Labels{Region: e.Region, Service: archive.ServiceOf(e.Resource), Name: record.OperationName(e.Span.Name()), Kind: span.Kind(e.Span.Kind()), Status: e.Status()}
+	l := &query.Labels{Region: e.Region, Service: archive.ServiceOf(e.Resource), Name: record.OperationName(e.Span.Name()), Kind: span.Kind(e.Span.Kind()), Status: e.Status(),
+		Root: e.Span.ParentSpanID().IsEmpty()}
 	for _, key := range f.dimensions {
-		if col := (column{dimension: key}); f.single[col] != nil || slices.Contains(by, col) || slices.Contains(f.apart, col) {
+		if col := (column{dimension: key}); f.reads(col) || slices.Contains(by, col) {
 			l.Dimensions = l.Dimensions.With(key, archive.Dimension(e.Resource, e.Scope, e.Span, key))
 		}
 	}

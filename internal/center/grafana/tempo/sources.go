@@ -57,9 +57,12 @@ func (s *server) metrics(r *request, answer answerer) (any, error) {
 	}
 	m := newMetricsQuery(q, dimensions)
 	if err = m.plan(q); err == nil {
-		return s.fromWindows(r.Context(), m, from, to, answer)
+		var found any
+		if found, err = s.fromWindows(r.Context(), m, from, to, answer); !errors.Is(err, errNoRoots) {
+			return found, err
+		}
 	}
-	why := strings.TrimPrefix(err.Error(), query.ErrInvalid.Error()+": ")
+	_, why, _ := strings.Cut(err.Error(), ": ")
 	if m = forModels(q); m != nil {
 		m.notInSums = why
 		found, err := s.fromWindows(r.Context(), m, from, to, answer)

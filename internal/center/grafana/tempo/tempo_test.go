@@ -379,7 +379,7 @@ func TestWhatCannotBeAnsweredGetsAPlainError(t *testing.T) {
 			{"metrics/query_range", "q", `{ rootName = "a" } | rate()`, 400, "only of roots"},
 			{"metrics/query_range", "q", `{ traceDuration > 1s } | rate()`, 400, "cannot use the field traceDuration"},
 			{"metrics/query_range", "q", `{} | rate() by (duration)`, 400, "cannot be grouped by duration"},
-			{"metrics/query_range", "q", "{nestedSetParent<0} | rate()", 403, "use kind = server"},
+			{"metrics/query_range", "q", `{ span:parentID = "0000000000000001" } | rate()`, 403, "but not its parent"},
 			{"metrics/query", "q", "{} >> {} | rate()", 400, "one set of spans"},
 			{"metrics/query", "q", "{ duration > 123456us } | rate()", 403, "round bound"},
 			{"metrics/query", "q", "{ duration > 1s || status = error } | rate()", 403, "round bound"},

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
@@ -33,6 +34,7 @@ type Center struct {
 	t    testing.TB
 	mu   sync.Mutex
 	last map[string]spool.Entry // by region
+	down map[string]time.Time
 }
 
 // New starts an empty center. The zero configuration keeps everything for good.
@@ -64,7 +66,7 @@ func OnEtcd(t testing.TB, disk vfs.FS, etcd *coord.Mem, cfg ledger.Config) *Cent
 		t.Fatal(err)
 	}
 	cluster := etcd.Join(ctx, coord.Member{Name: "center"})
-	c := &Center{t: t, last: map[string]spool.Entry{}, Stop: func() { stop(); running.Wait() }}
+	c := &Center{t: t, last: map[string]spool.Entry{}, down: map[string]time.Time{}, Stop: func() { stop(); running.Wait() }}
 	c.Restart = func() *Center {
 		c.Stop()
 		next := OnEtcd(t, disk, etcd, cfg)
@@ -90,6 +92,13 @@ func (c *Center) Deliver(region string, w spool.Window) {
 func (c *Center) Lose(region string, w spool.Window) {
 	c.t.Helper()
 	c.deliver(region, w, true)
+}
+
+// Down has a region seal nothing until a time, so that the windows before it get no model.
+func (c *Center) Down(region string, until time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.down[region] = until
 }
 
 // Rebuild has a region begin a new chain with its next window, as after the loss of all its disks.
@@ -128,7 +137,7 @@ func (c *Center) sentWindows(region string, w spool.Window, length time.Duration
 	}
 	if last, ok := c.last[region]; ok {
 		empty := Fit(c.t, length)
-		for start := last.End(); start.Before(w.Start); start = start.Add(length) {
+		for start := clock.Later(last.End(), c.down[region]); start.Before(w.Start); start = start.Add(length) {
 			add(spool.Window{Start: start, Model: empty})
 		}
 	}

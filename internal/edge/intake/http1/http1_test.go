@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -142,6 +143,18 @@ func TestAnOldConnectionIsClosedWithAnAnswer(t *testing.T) {
 	resp := must(http.Head("http://" + addr)) //nolint:bodyclose // it is, below
 	if resp.Body.Close(); resp.StatusCode != http.StatusOK || !resp.Close {
 		t.Errorf("got %+v", resp)
+	}
+}
+
+func TestADismissedConnectionIsClosedWithAnAnswer(t *testing.T) {
+	var dismissed atomic.Bool
+	addr, _ := start(t, &Server{Handler: echo, Dismisses: func(time.Time) bool { return dismissed.Load() }})
+	for _, want := range []bool{false, true} {
+		dismissed.Store(want)
+		resp := must(http.Head("http://" + addr)) //nolint:bodyclose // it is, below
+		if resp.Body.Close(); resp.StatusCode != http.StatusOK || resp.Close != want {
+			t.Errorf("got %+v", resp)
+		}
 	}
 }
 

@@ -41,6 +41,8 @@ type Server struct {
 	TLS *tls.Config
 	// MaxAge, if set, says after how long a new connection's client is asked to make another.
 	MaxAge func() time.Duration
+	// Dismisses, if set, says at each request whether the client of a connection that was made at some time is asked sooner.
+	Dismisses func(made time.Time) bool
 	// StopWithin is how long requests may take to finish when serving ends.
 	StopWithin time.Duration
 	// HTTP2, if set, serves the connections that speak HTTP/2, until its context ends.
@@ -122,12 +124,14 @@ func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn, o
 		c.linger()
 		return
 	}
-	var expiry time.Time
+	made, expiry := time.Now(), time.Time{}
 	if s.MaxAge != nil {
-		expiry = time.Now().Add(s.MaxAge())
+		expiry = made.Add(s.MaxAge())
 	}
 	for c.awaitRequest(serving) {
-		last := func() bool { return serving.Err() != nil || s.MaxAge != nil && time.Now().After(expiry) }
+		last := func() bool {
+			return serving.Err() != nil || s.MaxAge != nil && time.Now().After(expiry) || s.Dismisses != nil && s.Dismisses(made)
+		}
 		if !c.serveRequest(ctx, last) {
 			c.linger()
 			return

@@ -1,6 +1,7 @@
 package unary
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -42,6 +43,7 @@ type Call struct {
 	buffer    *[]byte
 	held      []byte // in buffer: come, and not yet read
 	into      []byte // the rest of a Read that waits
+	peeks     bool   // the handler waits in Peek
 	received  int
 	window    int   // what the client may still send
 	granted   int64 // to us, besides the connection's callWindow
@@ -74,6 +76,9 @@ func (c *conn) open(headers *http2.MetaHeadersFrame) error {
 	var handler Handler
 	if failure == nil {
 		c.mu.Unlock()
+		if c.server.Dismisses != nil && c.server.Dismisses(c.made) {
+			c.warn()
+		}
 		handler, failure = c.server.Open(call)
 		c.mu.Lock()
 	}
@@ -153,7 +158,7 @@ func (call *Call) receive(data []byte, size int, last bool) {
 	}
 	call.received += size
 	call.ended = last
-	if last || waited && len(call.into) == 0 {
+	if last || waited && len(call.into) == 0 || call.peeks && len(call.held) >= narrowWindow {
 		call.wake()
 	}
 }
@@ -175,6 +180,20 @@ func (call *Call) hold(data []byte) {
 		call.buffer, call.held = buffer, held
 	}
 	call.held = append(call.held, data...)
+}
+
+// Peek returns as much of a call's beginning as any client may send unasked, and leaves it to be read. So a call can be told
+// from others without its body having to cross the network. It must come before any Read.
+func (call *Call) Peek() ([]byte, error) {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	for call.peeks = true; len(call.held) < narrowWindow && !call.ended && !call.cutOff; {
+		call.await()
+	}
+	if call.peeks = false; len(call.held) < narrowWindow && !call.ended {
+		return nil, context.Canceled
+	}
+	return bytes.Clone(call.held[:min(len(call.held), narrowWindow)]), nil
 }
 
 // Rest returns all that is left of the call without a copy, if all of it has come. The

@@ -25,6 +25,7 @@ type conn struct {
 	socket net.Conn
 	wire   net.Conn // the socket, or TLS over it
 	from   string
+	made   time.Time
 	state  *tls.ConnectionState
 	framer *http2.Framer // its writes go to out, and cannot fail
 
@@ -61,7 +62,7 @@ var farewell = [8]byte{'f', 'a', 'r', 'e', 'w', 'e', 'l', 'l'}
 const notHTTP2 = "HTTP/1.1 505 HTTP Version Not Supported\r\nConnection: close\r\n\r\nThis port takes gRPC. Send HTTP to the node's HTTP port.\n"
 
 func (s *Server) serve(ctx context.Context, t *beat.Task, socket net.Conn) {
-	c := &conn{server: s, reader: t, socket: socket, wire: socket, from: socket.RemoteAddr().String(),
+	c := &conn{server: s, reader: t, socket: socket, wire: socket, from: socket.RemoteAddr().String(), made: time.Now(),
 		calls: map[uint32]*Call{}, window: Window, callWindow: Window, firstWindow: Window, asked: Window, unacknowledged: 1}
 	beat.Attach(socket, t, c.betweenCalls)
 	defer c.close()

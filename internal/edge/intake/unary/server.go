@@ -40,6 +40,8 @@ type Server struct {
 	TLS *tls.Config
 	// MaxAge, if set, says after how long a new connection's client is asked to make another.
 	MaxAge func() time.Duration
+	// Dismisses, if set, says at each request whether the client of a connection that was made at some time is asked sooner.
+	Dismisses func(made time.Time) bool
 	// ArriveWithin, if set, is how long a handler may wait for its call's bytes. Then the call is cut off.
 	ArriveWithin time.Duration
 	// StopWithin is how long calls may take to finish when serving ends.

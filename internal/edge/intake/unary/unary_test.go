@@ -42,11 +42,14 @@ type fixture struct {
 	addr string
 	open atomic.Int64 // calls that were opened, and whose handlers have not returned
 	stop func()       // returns once Serve has
+
+	dismissed atomic.Int64 // the connections that were made before this time are
 }
 
 func start(t testing.TB, maxAge func() time.Duration, got func(*Call, []byte) *Failure) *fixture {
 	ln := must(net.Listen("tcp", "127.0.0.1:0"))
 	f := &fixture{Server: Server{MaxAge: maxAge, StopWithin: time.Minute}, addr: ln.Addr().String()}
+	f.Dismisses = func(made time.Time) bool { return made.UnixNano() < f.dismissed.Load() }
 	f.Open = func(call *Call) (Handler, *Failure) {
 		if call.Method == "/refused/M" {
 			return nil, &Failure{Code: uint32(codes.Unavailable), Message: "100% busy: żółw\n"}
@@ -155,6 +158,24 @@ func TestStoppingFinishesTheCallsInProgress(t *testing.T) {
 	go func() { <-began; f.stop() }()
 	if err := f.client(t)("/a/M", nil); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestADismissedClientDialsAgain(t *testing.T) {
+	var from atomic.Pointer[string]
+	f := start(t, nil, func(call *Call, _ []byte) *Failure { from.Store(&call.From); return nil })
+	send := f.client(t)
+	must(0, send("/a/M", nil))
+	first := *from.Load()
+	if must(0, send("/a/M", nil)); *from.Load() != first {
+		t.Fatal("it has dialled again already")
+	}
+	f.dismissed.Store(time.Now().UnixNano())
+	for range 2 { // the first is answered after the warning
+		must(0, send("/a/M", nil))
+	}
+	if *from.Load() == first {
+		t.Error("it stays")
 	}
 }
 

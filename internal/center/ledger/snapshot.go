@@ -1,0 +1,244 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/node/coord"
+)
+
+// A snapshot in the bucket has the keys of the ledger at one moment, and those of Config.Beside. A center with an empty ledger starts from the newest one.
+
+const (
+	snapshotsPrefix = "snapshots/"
+	bucketStateKey  = "bucket/state"
+
+	// These keys are part of every View. The first has the installation that the objects are named for, and is written once the bucket has been read.
+	bucketKey = prefix + "bucket"
+	// evictedKey is there once some files are only in the bucket.
+	evictedKey = prefix + "evicted"
+	// rebuiltKey is written by the transaction that completes the ledger from a snapshot.
+	rebuiltKey = prefix + "rebuilt"
+)
+
+var snapshotFormat = codec.Format{Name: "snapshot of the ledger", Magic: "TFLS", Version: 1}
+
+var snapshotPacker, snapshotUnpacker = codec.Zstd(zstd.SpeedFastest, 1<<20, 4<<30)
+
+var errBucketUnread = fmt.Errorf("%w: it has no history, and has yet to read any in its bucket; `tracefold status` says why", ErrUnavailable)
+
+// Beside is some state of the center that is not the ledger's, and that snapshots hold too.
+type Beside struct {
+	Prefix string // of its keys in etcd
+	// Files means that each key is also the name of a file in the store. Such files never leave the disks, and ReadFile finds them after a rebuild.
+	Files bool
+}
+
+// bucketUse is what a View knows of the bucket.
+type bucketUse struct {
+	installation string // empty until the bucket has been read
+	evicted      bool
+}
+
+// noteBucket takes in a change, if it is of a key about the bucket.
+func (v *View) noteBucket(e coord.Entry) bool {
+	switch e.Key {
+	case bucketKey:
+		v.bucket.installation = string(e.Value)
+	case evictedKey:
+		v.bucket.evicted = true
+	case rebuiltKey:
+		v.copied = max(v.copied, e.Rev)
+	default:
+		return false
+	}
+	return true
+}
+
+// NeedsBucket reports whether some of history has ever been only in a bucket.
+func (v *View) NeedsBucket() bool { return v.bucket.evicted }
+
+func (v *View) empty() bool {
+	return !slices.ContainsFunc(v.Regions, func(r *Region) bool { return r.Epoch > 0 })
+}
+
+// checkBucketRead fails while the ledger is empty, and the bucket may have a history that it must start from.
+func (l *Ledger) checkBucketRead(v *View) error {
+	if l.cfg.Bucket != nil && v.bucket.installation == "" && v.empty() {
+		return errBucketUnread
+	}
+	return nil
+}
+
+// snapshotID orders an installation's snapshots. A center takes a new term whenever it finds a bucket that it did not leave so itself.
+type snapshotID struct {
+	Term, Number int64
+	ID           string // random, for each term
+	Installation string
+}
+
+const snapshotName = snapshotsPrefix + "%010d-%015d-%12s-%s"
+
+func (id snapshotID) name() string {
+	return fmt.Sprintf(snapshotName, id.Term, id.Number, id.ID, id.Installation)
+}
+
+// snapshots lists those in the bucket, newest first.
+func (l *Ledger) snapshots(ctx context.Context) (ids []snapshotID, _ error) {
+	names, err := l.cfg.Bucket.List(ctx, snapshotsPrefix)
+	for _, name := range slices.Backward(names) {
+		var id snapshotID
+		if _, scanErr := fmt.Sscanf(name, snapshotName, &id.Term, &id.Number, &id.ID, &id.Installation); scanErr == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// newestOf returns the first snapshot whose installation is wanted, or the zero value.
+func newestOf(ids []snapshotID, wanted func(installation string) bool) snapshotID {
+	if i := slices.IndexFunc(ids, func(id snapshotID) bool { return wanted(id.Installation) }); i >= 0 {
+		return ids[i]
+	}
+	return snapshotID{}
+}
+
+// bucketState is the value of bucketStateKey.
+type bucketState struct {
+	snapshotID           // of the last that was begun
+	Saved      time.Time `json:",omitzero"` // when the last that was finished was taken
+	// Since names a snapshot that the bucket has had. The right bucket has that one, or a later one.
+	Since string `json:",omitempty"`
+	// Shared means that the bucket has had a history which this ledger did not start from. No object is then deleted that the ledger has not named.
+	Shared bool `json:",omitempty"`
+}
+
+func (l *Ledger) bucketState(ctx context.Context) (s bucketState, _ error) {
+	e, err := l.cluster.Get(ctx, bucketStateKey)
+	if err == nil && e.Value != nil {
+		err = format.UnwrapJSON(e.Value, &s)
+	}
+	return s, err
+}
+
+// newestSnapshot returns the newest snapshot of this center's installation, or the zero value. It fails if the bucket is not the one that a state is of.
+func (l *Ledger) newestSnapshot(ctx context.Context, s bucketState) (snapshotID, error) {
+	ids, err := l.snapshots(ctx)
+	ours := l.cfg.owns
+	if s.Term > 0 {
+		ours = func(installation string) bool { return installation == s.Installation }
+	}
+	newest := newestOf(ids, ours)
+	switch {
+	case err != nil:
+	case s.Since != "" && newest.name() < s.Since:
+		err = fmt.Errorf("the bucket lacks this center's history, so it may be the wrong one; if that history is gone for good, create an empty object named %s", s.Since)
+	case newest.Term == 0 && len(ids) > 0:
+		err = fmt.Errorf("the bucket holds the history of another installation, %s, and this center's is %s; give it a bucket or a path of its own. "+
+			"If that history is meant to be used here, start an empty center with `installation: %[1]s` in its configuration", ids[0].Installation, l.cfg.installation())
+	}
+	return newest, err
+}
+
+// beginTerm records a new term. If the ledger is empty, it first fills that from the newest snapshot.
+func (u *uploader) beginTerm(ctx context.Context, newest snapshotID) error {
+	v, err := u.latest(ctx)
+	if err != nil {
+		return err
+	}
+	u.objects = nil
+	u.state = bucketState{snapshotID: snapshotID{Term: newest.Term + 1, ID: rand.Text()[:12], Installation: cmp.Or(newest.Installation, u.cfg.installation())}}
+	last := []coord.Op{coord.Put(bucketKey, []byte(u.state.Installation)), coord.Put(tickKey, []byte{1})}
+	if newest.Term == 0 {
+		return u.saveState(ctx, last...)
+	}
+	if u.state.Since, u.state.Shared = newest.name(), !v.empty(); u.state.Shared {
+		slog.Error("The bucket has a later history than this center. It is neither read nor deleted", "snapshot", newest.name())
+		return u.saveState(ctx, last...)
+	}
+	data, err := u.cfg.Bucket.ReadAt(ctx, newest.name(), 0, -1)
+	if err != nil {
+		return err
+	}
+	slog.Warn("Rebuilding the ledger from the bucket", "snapshot", newest.name())
+	others, heads, err := decodeSnapshot(data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", newest.name(), err)
+	}
+	if done, err := coord.Split(ctx, u.cluster, []coord.Cond{u.fence}, others); !done {
+		return cmp.Or(err, errOvertaken)
+	}
+	return u.saveState(ctx, slices.Concat(last, heads, []coord.Op{coord.Put(rebuiltKey, []byte{1}), coord.Put(evictedKey, []byte{1})})...)
+}
+
+// snapshot is what one round uploads.
+type snapshot struct {
+	entries []coord.Entry
+	view    *View
+	files   []storedFile
+}
+
+// takeSnapshot reads the ledger last. So a file of digests is only in a snapshot that counts its requests.
+func (l *Ledger) takeSnapshot(ctx context.Context) (s snapshot, _ error) {
+	for _, b := range l.cfg.Beside {
+		entries, err := l.cluster.List(ctx, b.Prefix)
+		if err != nil {
+			return s, err
+		}
+		for _, e := range entries {
+			if s.entries = append(s.entries, e); b.Files {
+				bytes, _ := l.files.Size(e.Key)
+				s.files = append(s.files, storedFile{name: e.Key, bytes: bytes})
+			}
+		}
+	}
+	entries, err := l.cluster.List(ctx, regionPrefix)
+	s.view = emptyView(l.cfg).with(entries, l.cfg)
+	s.entries, s.files = append(s.entries, entries...), append(s.files, s.view.storedFiles()...)
+	return s, cmp.Or(err, s.view.err)
+}
+
+// kindOf returns the kind of a key of the ledger, or nothing for any other key.
+func kindOf(key string) string {
+	if rest, ok := strings.CutPrefix(key, regionPrefix); ok {
+		return strings.Split(rest+"/", "/")[1]
+	}
+	return ""
+}
+
+// encode also returns the size before compression.
+func (s snapshot) encode() (data []byte, bytes int64) {
+	for _, e := range s.entries {
+		if kindOf(e.Key) != kindTold { // a rebuilt center has yet to be told what it had confirmed
+			data = codec.AppendBytes(codec.AppendBytes(data, e.Key), e.Value)
+		}
+	}
+	return snapshotFormat.Wrap(nil, snapshotPacker.EncodeAll(data, nil)), int64(len(data))
+}
+
+// decodeSnapshot returns the operations that put a snapshot's keys back. The ledger counts as empty until it has the heads, which must go together.
+func decodeSnapshot(data []byte) (others [][]coord.Op, heads []coord.Op, err error) {
+	if data, err = snapshotFormat.Unwrap(data); err == nil {
+		data, err = snapshotUnpacker.DecodeAll(data, nil)
+	}
+	in := codec.NewReader(data)
+	for err == nil && in.Len() > 0 {
+		key := string(in.Bytes())
+		put := coord.Put(key, in.Bytes())
+		if err = in.Err(); kindOf(key) == kindHead {
+			heads = append(heads, put)
+		} else {
+			others = append(others, []coord.Op{put})
+		}
+	}
+	return others, heads, err
+}

@@ -1,0 +1,93 @@
+package redact
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const numerals = "0123456789abcdefABCDEF-./"
+
+func TestANumeralHasOnlyItsOwnBytes(t *testing.T) {
+	for size := range 26 {
+		for at := range size {
+			for c := range 256 {
+				text := []byte(numerals[:size])
+				text[at] = byte(c)
+				if got, want := isNumeral(string(text)), size >= 8 && strings.IndexByte(numerals, byte(c)) >= 0; got != want {
+					t.Fatalf("%q is a numeral: %t", text, got)
+				}
+			}
+		}
+	}
+}
+
+// A numeral is not scanned, so nothing that leads to a credential may fit in one.
+func TestNoKnownWordIsANumeral(t *testing.T) {
+	for _, word := range slices.Concat(slices.Concat(known...), formStarts) {
+		if strings.Trim(word, numerals) == "" {
+			t.Errorf("%q fits in a numeral", word)
+		}
+	}
+}
+
+// The first look at a text must spare the scanner none in which it would find something.
+func TestATextThatIsSparedHasNoCredential(t *testing.T) {
+	words := slices.Concat(slices.Concat(known...), formStarts, slices.Repeat(parameterEndings, 20), []string{"order", "X-", "--", "-", "0123abcd", "Zq9Secret77XwZq9Secret77Xw"})
+	marks := strings.Fields(`" ' = = : , + [ ] [0] ( { < > / ; @ % %3D %22 %20 \" \u003d &quot; & ? 7`)
+	marks = append(marks, " ", "\t", "\n", "`", strings.Repeat(" ", reach), "v", "v")
+	random, spared := rand.New(rand.NewPCG(1, 2)), 0
+	for range 200_000 {
+		var text strings.Builder
+		for range 1 + random.IntN(2) {
+			text.WriteString(words[random.IntN(len(words))])
+			for range random.IntN(5) {
+				text.WriteString(marks[random.IntN(len(marks))])
+			}
+		}
+		if mayHaveCredential(text.String()) {
+			continue
+		}
+		spared++
+		for _, kind := range []Kind{Ordinary, Name, Query, Statement, Argument, Connection} {
+			s := scanner{text: text.String(), kind: kind, most: 1, quoting: math.MaxUint64}
+			if s.scanAll(); len(s.places) > 0 {
+				t.Fatalf("%q was spared, and has a credential at %v", s.text, s.places)
+			}
+		}
+	}
+	if spared < 20_000 {
+		t.Errorf("only %d texts were spared", spared)
+	}
+}
+
+func TestNothingNotableIsSkipped(t *testing.T) {
+	words := slices.Concat(slices.Concat(known...), formStarts, []string{" ", `":"`, "\xe9", "ORDER"})
+	random, skipped := rand.New(rand.NewPCG(1, 2)), 0
+	for range 5000 {
+		var text string
+		for range 1 + random.IntN(8) {
+			if text += words[random.IntN(len(words))]; random.IntN(8) == 0 {
+				text = strings.ToUpper(text)
+			}
+		}
+		for from := 3; from <= len(text); from++ {
+			for end, to := from, skipPlain(text, from); end < to; end, skipped = end+1, skipped+1 {
+				if notable.has(hashOf(text[end-3:]), inWord[text[end]]) {
+					t.Fatalf("from %d in %q, %d is skipped", from, text, end)
+				}
+			}
+		}
+	}
+	if skipped < 100_000 {
+		t.Errorf("only %d places were skipped", skipped)
+	}
+}
+
+func TestAParametersNameInASentenceIsSpared(t *testing.T) {
+	if text := `{"step":"Check signature","order":7}`; mayHaveCredential(text) {
+		t.Errorf("%q is scanned", text)
+	}
+}

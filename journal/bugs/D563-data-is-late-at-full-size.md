@@ -1,0 +1,16 @@
+# D563: data is over 180 s old at full size, with operators or after a death
+
+**Status:** open.
+
+**Found by** the third and fourth [runs on separate machines](../where-the-time-goes.md).
+
+**How it shows.** With twelve regions of 500,000 spans/s and 50 operators, a center of seven 4-core nodes was 95% busy. Data grew to over 400 s old, and 30 of 72 rules over the whole service graph failed.
+In a region of five 2-core edges at that rate, the leader's death left data 212 and 239 s old.
+
+**Cause.** Both are short of CPU. At the center, applying a model does not outrank queries. One node also took the deliveries of three regions, of which it owned two, and a delivery that timed out was applied a second time to no purpose.
+The journal has the phases, and what to try.
+
+**Tests.** None. It takes more cores than one machine has.
+
+**What we tried.** [D660](D660-a-center-fed-its-own-overload.md) puts applying before queries and sends regions to their own nodes, and [D700](D700-slots-merged-twice.md) to [D702](D702-a-merge-starves-a-lagging-shard.md) shorten a death. In [the ninth run](../where-the-time-goes.md#the-ninth-run-at-4eb344d4) both halves still showed, on slower machines.
+One center node kept three regions with backlogs, and took 55 to 215 s for each model long after the queries had ended, while other nodes were idle. A region that waits should move to an idle node, and a node should finish its oldest model before it begins another.
