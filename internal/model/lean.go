@@ -23,6 +23,9 @@ func (m *Model) LeanSize() (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if !x.prefaced {
+		return m.size, nil
+	}
 	return x.groupsAt(), nil
 }
 

@@ -19,6 +19,21 @@ func stored(t *testing.T, file []byte) *model.Model {
 	return m
 }
 
+// spansAsText returns a line for each span that a model regenerates, which ends with the values of its attributes.
+func spansAsText(t *testing.T, m *model.Model) (all []string) {
+	t.Helper()
+	for _, tr := range regenerated(t, m) {
+		for _, s := range tr.Spans {
+			line := fmt.Sprint(tr.ID, s.ID, s.Parent, s.Start, s.End, s.Row.Hash, s.Resource.Hash)
+			for _, a := range s.Attrs {
+				line += a.Value
+			}
+			all = append(all, line)
+		}
+	}
+	return all
+}
+
 func TestALeanModelGivesTheSameTraces(t *testing.T) {
 	cfg := model.Config{TimedSpans: 2000}
 	parts, _ := shards(cfg, small(workload.Messy), 2)
@@ -36,19 +51,7 @@ func TestALeanModelGivesTheSameTraces(t *testing.T) {
 	if again, err := lean.LeanSize(); again != size || err != nil {
 		t.Errorf("a lean model of %d bytes can be cut to %d: %v", size, again, err)
 	}
-	text := func(m *model.Model) (all []string) {
-		for _, tr := range regenerated(t, m) {
-			for _, s := range tr.Spans {
-				line := fmt.Sprint(tr.ID, s.ID, s.Parent, s.Start, s.End, s.Row.Hash, s.Resource.Hash)
-				for _, a := range s.Attrs {
-					line += a.Value
-				}
-				all = append(all, line)
-			}
-		}
-		return all
-	}
-	if want, got := text(stored(t, whole)), text(lean); len(want) == 0 || !slices.Equal(got, want) {
+	if want, got := spansAsText(t, stored(t, whole)), spansAsText(t, lean); len(want) == 0 || !slices.Equal(got, want) {
 		t.Errorf("the lean model's %d spans are not the whole one's %d", len(got), len(want))
 	}
 }

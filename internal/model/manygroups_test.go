@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// W400: a backlog has a group for each operation and window, and such groups take so few bytes that they share a chunk.
+// Y1090: a backlog has a group for each operation and window, and such groups take so few bytes that they share a chunk.
 func TestTheTreesOfAChunkWithManyGroupsCanBeRead(t *testing.T) {
 	const operations, windows = 2, mostPacked + 100
 	f, start := NewFitter(Config{}), time.Unix(1_800_000_000, 0)

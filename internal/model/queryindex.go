@@ -24,7 +24,7 @@ import (
 // key. It also repeats large profiles. The center appends it to the model. For a model without one it is made on first
 // use, and is not compressed.
 
-var queryIndexFormat = codec.Format{Name: "model's query index", Magic: "TFMG", Version: 2, Oldest: 1}
+var queryIndexFormat = codec.Format{Name: "model's query index", Magic: "TFMG", Version: 3, Oldest: 1}
 
 var compressor, decompressor = codec.Zstd(zstd.SpeedFastest, 1<<18, 1<<30)
 
@@ -36,6 +36,7 @@ type queryIndex struct {
 	profiles                          map[string]blob                // by service
 	arrangements                      map[uint32][arrangedParts]blob // by its FirstRow
 	chunks                            []queryIndexChunk              // none in version 1
+	prefaced                          bool                           // whether its version has prefaces
 
 	keys    keyFilter
 	catalog lazy[*Catalog]
@@ -344,9 +345,13 @@ func (m *Model) readQueryIndex(f file, offset int64) (*queryIndex, error) {
 		}
 	}
 	if version > 1 {
-		x.chunks = make([]queryIndexChunk, len(m.chunks))
+		x.chunks, x.prefaced = make([]queryIndexChunk, len(m.chunks)), version > 2
 		for i := range x.chunks {
-			x.chunks[i].dictionaryBlob, x.chunks[i].preface = in.blob(), in.blob()
+			if x.prefaced {
+				x.chunks[i].dictionaryBlob, x.chunks[i].preface = in.blob(), in.blob()
+			} else {
+				x.chunks[i].dictionaryBlob = lastDictionary(in, m.chunks[i].groups)
+			}
 		}
 	}
 	if !m.old {
@@ -356,6 +361,23 @@ func (m *Model) readQueryIndex(f file, offset int64) (*queryIndex, error) {
 	if len(x.pages) == 0 {
 		in.Fail("a query index without pages")
 	}
+	// Each reference has the checksum of its own blob, so nothing else would show that one was taken for another.
+	if in.Len() > 0 {
+		in.Fail("a query index with too many references")
+	}
 	m.held.Add(int64(64 * (len(x.pages) + len(x.profiles) + len(x.arrangements))))
 	return x, in.Err()
+}
+
+// lastDictionary reads the references to a chunk's dictionary in a query index of version 2. That has one for each 16,384
+// groups, to the dictionary as it then stood, or to nothing if none of those groups had shared values.
+// A dictionary only grows, so the last one serves all of the chunk's groups.
+func lastDictionary(in *cursor, groups int) (last blob) {
+	const groupsPerReference = 1 << 14
+	for range max(1, (groups+groupsPerReference-1)/groupsPerReference) {
+		if b := in.blob(); b.size > 0 {
+			last = b
+		}
+	}
+	return last
 }
