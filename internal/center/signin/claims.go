@@ -51,6 +51,20 @@ func (c claims) list(name string) (texts []string) {
 	return texts
 }
 
+// isIssuedTo reports whether a token that has a client among its audiences is that client's own.
+// A provider can also name it in a token for another application, which could then act in its users' names.
+func (c claims) isIssuedTo(client string) bool {
+	soleAudience := !slices.ContainsFunc(c.list("aud"), func(audience string) bool { return audience != client })
+	// The last three are what access tokens call azp: those of RFC 9068, of Okta and of Entra ID.
+	switch holder := cmp.Or(c.text("azp"), c.text("client_id"), c.text("cid"), c.text("appid")); holder {
+	case client:
+		return true
+	case "", c.text("sub"), c.address(): // a service account that asks for a token acts in its own name
+		return soleAudience
+	}
+	return false
+}
+
 // withholds reports whether Entra ID left a claim out because the user is in too many groups.
 func (c claims) withholds(name string) bool {
 	elsewhere, _ := c["_claim_names"].(map[string]any)

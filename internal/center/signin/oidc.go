@@ -156,6 +156,10 @@ func (p *provider) identify(r *http.Request) (User, error) {
 		if err != nil {
 			return User{}, err
 		}
+		// A sign-in needs no such check, since the center fetches that token itself, and knows it by its nonce.
+		if !said.isIssuedTo(p.OIDC.ClientID) {
+			return User{}, refuse(http.StatusUnauthorized, "the token may have been issued to another application: its azp must be %q, or it must have no azp and no other audience", p.OIDC.ClientID)
+		}
 		who = p.person(said, nil)
 	} else if !p.cookies.get(r, sessionCookie, &who) {
 		return User{}, errUnknown

@@ -63,6 +63,7 @@ func (s *site) want(client *http.Client, url string, header http.Header, status 
 func TestWhoIsAdmittedInWhichRole(t *testing.T) {
 	s := newSite(t)
 	ida := func(claim string, value any) string { return s.Token("ida", map[string]any{claim: value}) }
+	several := []string{signintest.ClientID, "account"}
 	vic, idas := strings.Split(s.Token("vic", nil), "."), strings.Split(s.Token("ida", nil), ".")
 	for _, c := range []struct {
 		token  string
@@ -92,6 +93,17 @@ func TestWhoIsAdmittedInWhichRole(t *testing.T) {
 		{s.Token("guest", nil), nil, "", 403, "not among"},
 		{ida("exp", time.Now().Unix()-1), nil, "", 401, "expired"},
 		{ida("aud", "another"), nil, "", 401, "audience"},
+		{ida("azp", signintest.ClientID), nil, "", 200, "real=true"},
+		{s.Token("ida", map[string]any{"aud": several, "azp": signintest.ClientID}), nil, "", 200, "real=true"},
+		{s.Token("ida", map[string]any{"aud": several, "azp": "wiki"}), nil, "", 401, "another application"}, // X1075
+		{s.Token("ida", map[string]any{"aud": several, "azp": "ida"}), nil, "", 401, "another application"},
+		{ida("aud", several), nil, "", 401, "another application"},
+		{ida("azp", "wiki"), nil, "", 401, "another application"},
+		{ida("client_id", "wiki"), nil, "", 401, "another application"},
+		{ida("cid", "wiki"), nil, "", 401, "another application"},
+		{ida("appid", "wiki"), nil, "", 401, "another application"},
+		{ida("azp", "ida"), nil, "", 200, "real=true"},
+		{ida("azp", "ida@example.com"), nil, "", 200, "real=true"},
 		{ida("iss", s.URL+"/another"), nil, "", 401, "different provider"},
 		{ida("email_verified", false), nil, "", 200, "id:ida real=true"}, // by her group alone
 		{ida("email", nil), nil, "", 200, "id:ida real=true"},
