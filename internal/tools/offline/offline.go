@@ -162,7 +162,7 @@ func (in *Input) readProfile(r io.Reader, service string) error {
 	if len(pprof) > maxProfileBytes {
 		return fmt.Errorf("it is not OTLP/JSON, and a profile may have at most %d MiB", maxProfileBytes>>20)
 	}
-	c, err := stacks.Compact(pprof, stacks.Meta{Labels: map[string]string{"service_name": service}})
+	c, err := stacks.Compact(pprof, stacks.Meta{Labels: map[string]string{"service_name": service}}.Without(in.options.DropKeys))
 	if errors.Is(err, stacks.ErrNotCPU) || errors.Is(err, stacks.ErrUnknownTypes) {
 		return err
 	} else if err != nil {

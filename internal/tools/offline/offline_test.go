@@ -52,7 +52,22 @@ func read(t *testing.T, contents ...string) (*Input, error) {
 			t.Fatal(err)
 		}
 	}
-	return Read(t.Context(), paths, Options{DropKeys: []string{"secret"}})
+	return Read(t.Context(), paths, Options{DropKeys: []string{"secret", "span_name"}})
+}
+
+// X1021.
+func TestADroppedKeyLeavesAProfileFileToo(t *testing.T) {
+	p, err := profile.ParseData([]byte(pprof("cpu", "nanoseconds")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.Sample[0].Label = map[string][]string{"span_name": {"GET /patients/a-person"}}
+	var file bytes.Buffer
+	_ = p.Write(&file) // a buffer takes all
+	in, err := read(t, file.String())
+	if err != nil || in.Profiles[0].HasOperations || bytes.Contains(in.Profiles[0].Body, []byte("a-person")) {
+		t.Errorf("the profile keeps its operation, or fails with %v", err)
+	}
 }
 
 func TestFilesOfAnyDateMakeOneModel(t *testing.T) {
