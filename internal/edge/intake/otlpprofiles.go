@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -78,24 +77,14 @@ func jsonProfiles(c *call, body []byte) (*record.Batch, error) {
 	if err == nil {
 		profiles, err = new(pprofile.JSONUnmarshaler).UnmarshalProfiles(body)
 	}
-	if err == nil && profiles.ResourceProfiles().Len() == 0 {
-		err = checkEmpty(body)
+	if err == nil {
+		err = profilesRequest.check(jx.DecodeBytes(body))
 	}
 	if err == nil {
 		body, err = new(pprofile.ProtoMarshaler).MarshalProfiles(profiles)
 	}
 	if err != nil {
-		return nil, malformed.errorf("not valid OTLP profiles in JSON: %.200v", err)
+		return nil, malformed.errorf("not OTLP profiles of opentelemetry-proto 1.11 in JSON: %.200v", err)
 	}
 	return protobufProfiles(c, body)
-}
-
-// checkEmpty fails for a request without profiles that has something else, such as spans, or profiles in a wrapper.
-func checkEmpty(request []byte) error {
-	return jx.DecodeBytes(request).Obj(func(d *jx.Decoder, key string) error {
-		if next := d.Next(); (next == jx.Array || next == jx.Object) && !slices.Contains([]string{"resourceProfiles", "resource_profiles", "dictionary"}, key) {
-			return fmt.Errorf(`it has %.40q and no "resourceProfiles"`, key)
-		}
-		return d.Skip()
-	})
 }
