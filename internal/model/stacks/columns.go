@@ -25,7 +25,7 @@ func timeType(name string) int {
 	switch {
 	case strings.HasPrefix(name, "cpu"), name == "process_cpu", name == "itimer":
 		return typeIndex(CPU)
-	case strings.HasPrefix(name, "wall"):
+	case strings.HasPrefix(name, "wall"), name == "j9_wall": // async-profiler's, on OpenJ9
 		return typeIndex(Wall)
 	}
 	return -1

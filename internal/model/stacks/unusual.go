@@ -49,6 +49,10 @@ func (p *parser) unusualColumns(c *columns, meta Meta, periodName string, timed 
 	for i, message := range p.tables[fieldSampleType] {
 		sent, unit := p.valueType(message)
 		t := sampleType{sent, meta.SampleTypes.standardName(sent), unit}
+		// async-profiler names a type after its engine. This one can sample by any event, and has a unit of time only for the CPU's clock.
+		if _, periodUnit := p.valueType(p.periodType); t.name == "perf_events" && nanosPer[unit]+nanosPer[periodUnit] > 0 {
+			t.name = "cpu-clock"
+		}
 		if types = append(types, t); t.isCount() && !t.isOther() && !strings.Contains(t.name, "depth") {
 			counts = append(counts, i)
 		}
