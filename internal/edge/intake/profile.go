@@ -127,7 +127,7 @@ func (g *gathered) add(u upload) error {
 	} else if end == 0 {
 		return errNoTime
 	}
-	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body, Sent: len(whole), VersionLabels: uint8(meta.VersionLabel())}
+	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body, AsSent: c.AsSent, Sent: len(whole), VersionLabels: uint8(meta.VersionLabel())}
 	for _, scope := range u.scopes[1:] {
 		p.Former = append(p.Former, xxh3.HashSeed(data, scope))
 	}
@@ -137,13 +137,13 @@ func (g *gathered) add(u upload) error {
 	}
 	if c.HasOperations && time.Since(time.Unix(0, end)) > freshProfile {
 		if was, err := formerly(); err == nil {
-			p.WithoutOperations = was.Body
+			p.WithoutOperations = was.BodyAsSent()
 		}
 	}
 	if !u.meta.StoresAlike(u.formerLabels) {
 		u.meta.Labels = u.formerLabels
 		if was, err := formerly(); err == nil {
-			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.Body}
+			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.BodyAsSent()}
 		}
 	}
 	if sent := span.Shorten(u.sentService, span.MaxKeyBytes); sent != "" && sent != cmp.Or(p.Was, &p).Service {
@@ -168,7 +168,7 @@ func (g *gathered) takeTurns() error {
 	}
 	held := g.spent.Held()
 	for _, p := range g.profiles {
-		held += len(p.Body)
+		held += len(p.Body) + len(p.AsSent)
 	}
 	if err := g.charge(held); err != nil {
 		return err

@@ -38,3 +38,12 @@ func (h appendHook) Append(ctx context.Context, ticket *Ticket, b *record.Batch)
 	h.see(b)
 	return h.memorySink.Append(ctx, ticket, b)
 }
+
+func TestAProfileWithACredentialInAFrameHasTheDigestThat0ab53f81Stored(t *testing.T) {
+	var digest record.Digest
+	e := start(t, Config{}, appendHook{newMemorySink(), func(b *record.Batch) { digest, _ = b.Digest() }})
+	answer := e.post("/ingest?name=shop&until=1700000000", "", []byte(`process 7:"app --password Zq7vKx9Lm2Pw";main 3`))
+	if stored := (record.Digest{Fingerprint: span.Fingerprint{Hash: 0x247512dd163cde06, Check: 0x377b}, End: 17e17}); answer.code != http.StatusOK || digest != stored {
+		t.Errorf("answered %+v. Its digest is %#v, and was %#v", answer, digest, stored)
+	}
+}

@@ -89,14 +89,25 @@ func (m Meta) period() uint64 {
 
 // Compacted is a profile reduced to what the model needs.
 type Compacted struct {
-	Body    []byte // for Table.Add; equal input gives equal bytes
+	Body []byte // for Table.Add; equal input gives equal bytes
+	// AsSent is the Body that it would have with its credentials, or nil if it had none. It must never be stored.
+	AsSent  []byte
 	Service string
 	End     int64 // in Unix nanoseconds, by the profile's own fields; 0 if it has no time
 
 	HasOperations bool
 }
 
-// A body with only totals is of version 4, and has its Content after its service. Any other stays as it was, since the digests of requests cover it.
+// BodyAsSent returns what the digest of a request covers.
+func (c Compacted) BodyAsSent() []byte {
+	if c.AsSent != nil {
+		return c.AsSent
+	}
+	return c.Body
+}
+
+// A body that has only totals, or has lost credentials, no longer gives its own Content. It is of version 4, which has
+// the Content after the service. Any other stays as it was, since the digests of requests cover it.
 var (
 	bodyFormat  = codec.Format{Name: "profile record", Magic: "TFpr", Version: 4, Oldest: 1}
 	wholeFormat = codec.Format{Name: bodyFormat.Name, Magic: bodyFormat.Magic, Version: 3}
@@ -104,8 +115,33 @@ var (
 
 // HasOnlyTotals reports whether a Compacted's Body was made with Meta.TotalsOnly.
 func HasOnlyTotals(body []byte) bool {
-	_, err := bodyFormat.Unwrap(body)
-	return err == nil && codec.VersionOf(body) == bodyFormat.Version
+	b, err := bodyFormat.Unwrap(body)
+	if err != nil || codec.VersionOf(body) != bodyFormat.Version {
+		return false
+	}
+	r := codec.NewReader(b)
+	r.Bytes()
+	r.Uint64()
+	return r.Byte() == 1
+}
+
+// appendContent appends what version 4 has after the service.
+func appendContent(head []byte, sum uint64, totalsOnly bool) []byte {
+	if head = binary.LittleEndian.AppendUint64(head, sum); totalsOnly {
+		return append(head, 1)
+	}
+	return append(head, 0)
+}
+
+// withContent returns a body of version 3 as one of version 4.
+func withContent(body []byte, c Content) ([]byte, error) {
+	b, err := bodyFormat.Unwrap(body)
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(b)
+	head := appendContent(codec.AppendBytes(nil, r.Bytes()), c.sum, false)
+	return bodyFormat.Join(head, b[len(b)-r.Len():]), r.Err()
 }
 
 // record writes Compacteds, and reuses its memory.
@@ -145,7 +181,7 @@ func (r *record) add(typ string, part Part, b *builder) {
 func (r *record) finish(end int64) Compacted {
 	format, head := wholeFormat, codec.AppendBytes(r.draft[:0], r.service)
 	if r.totalsOnly {
-		format, head = bodyFormat, binary.LittleEndian.AppendUint64(head, r.content)
+		format, head = bodyFormat, appendContent(head, r.content, true)
 	}
 	r.draft = head
 	return Compacted{Body: format.Join(head, r.body), Service: r.service, End: end}
@@ -187,6 +223,7 @@ func entriesOf(body []byte) (*codec.Reader, error) {
 	r := codec.NewReader(b)
 	if r.Bytes(); codec.VersionOf(body) == bodyFormat.Version {
 		r.Uint64()
+		r.Byte()
 	}
 	if codec.VersionOf(body) > 1 {
 		return r, r.Err()

@@ -12,6 +12,10 @@ import (
 // ParseFolded reduces a profile in folded text: one stack a line, as frames
 // from the root with semicolons between them, then a space and a count of samples.
 func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
+	return compactBlanked(readFolded, folded, meta)
+}
+
+func readFolded(folded []byte, meta Meta, blanker *blanker) (Compacted, error) {
 	if bytes.HasPrefix(folded, []byte("\xff\xfe")) || bytes.HasPrefix(folded, []byte("\xfe\xff")) {
 		return Compacted{}, fmt.Errorf("folded stacks must be UTF-8, and these are UTF-16")
 	}
@@ -23,7 +27,7 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 	b := newBuilder()
 	defer b.release()
 	var frames []uint32
-	numbers := map[string]uint32{}
+	numbers, commands := map[string]uint32{}, map[string]string{}
 	number, stacks, framesLeft := 0, 0, MaxFrames
 	for line := range strings.Lines(strings.TrimPrefix(string(folded), "\uFEFF")) {
 		number++
@@ -39,7 +43,8 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 			return Compacted{}, errTooManyStacks
 		}
 		frames = frames[:0]
-		for name := range strings.SplitSeq(strings.TrimSpace(line[:space+1]), ";") {
+		stack := blankCommandLines(strings.TrimSpace(line[:space+1]), blanker, commands)
+		for name := range strings.SplitSeq(stack, ";") {
 			if name == "" {
 				continue
 			}
@@ -48,7 +53,7 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 			}
 			fn, known := numbers[name]
 			if !known {
-				fn = b.name(Normalize(name))
+				fn = b.name(Normalize(blanker.blank(name)))
 				numbers[name] = fn
 			}
 			frames = append(frames, fn)
@@ -66,4 +71,30 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 	rec.begin(meta)
 	rec.add(typeNames[typ], Both, b)
 	return rec.finish(0), nil
+}
+
+// blankCommandLines blanks the frames of processes at the root of a stack. A semicolon in a command line parts it into
+// frames, in which a credential may no longer look like one, so they are read together. known has the earlier results.
+func blankCommandLines(stack string, b *blanker, known map[string]string) string {
+	if !strings.HasPrefix(stack, processFrame) {
+		return stack
+	}
+	commands := stack[:strings.LastIndexByte(stack, '"')+1]
+	clean, ok := known[commands]
+	if !ok {
+		const between = `";` + processFrame
+		each := strings.Split(commands, between)
+		for i, frame := range each {
+			if i > 0 {
+				frame = processFrame + frame
+			}
+			each[i] = b.blank(frame)
+		}
+		clean = strings.Join(each, `";`)
+		known[commands] = clean
+	}
+	if clean == commands {
+		return stack
+	}
+	return clean + stack[len(commands):]
 }

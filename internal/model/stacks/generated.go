@@ -66,10 +66,9 @@ var inNumbers = []variant{
 // CountedAs returns the symbol under which a function is counted and shown, given the one that was sent.
 func CountedAs(symbol string) string { return invariant(Normalize(symbol)) }
 
-// invariant returns a normalized symbol without the parts that differ from process to process.
+// invariant returns a normalized symbol without the parts that differ from process to process, and without credentials.
 func invariant(symbol string) string {
-	_, hasDigit := scan(symbol)
-	if isOperation(symbol) || !hasDigit && strings.IndexByte(symbol, '$') < 0 {
+	if isOperation(symbol) {
 		return symbol
 	}
 	if name, ok := strings.CutPrefix(symbol, overlapMark); ok {
@@ -83,6 +82,7 @@ func invariant(symbol string) string {
 }
 
 func invariantText(text string) string {
+	text = withoutCredentials(text)
 	apply := func(variants []variant) {
 		for _, v := range variants {
 			if strings.Contains(text, v.hint) {

@@ -14,13 +14,17 @@ import (
 // times, whichever sample type is the default, and knows a function by its name
 // and file. The result does not alias pprof.
 func Compact(pprof []byte, meta Meta) (Compacted, error) {
+	return compactBlanked(readPprof, pprof, meta)
+}
+
+func readPprof(pprof []byte, meta Meta, b *blanker) (Compacted, error) {
 	if len(pprof) > math.MaxInt32 {
 		return Compacted{}, errTooManyStacks
 	}
 	p := parsers.Get()
 	p.buf, p.builder, p.spent = pprof, newBuilder(), meta.spent()
 	p.raw, p.mostText = true, min(p.spent.text+maxProfileText, maxRequestText)
-	p.keepOperations = !meta.dropOperations
+	p.keepOperations, p.blanker = !meta.dropOperations, b
 	defer p.release()
 	p.split()
 	c := p.columns(meta)
@@ -68,6 +72,7 @@ const (
 // parser walks a pprof's bytes. It is several times quicker than building
 // google/pprof's object graph, and allocates little once it is warm.
 type parser struct {
+	*blanker
 	wire
 	*builder
 	tables     [fieldString + 1][]extent // the repeated fields, undecoded
@@ -130,19 +135,19 @@ func (p *parser) text(index uint64) string {
 	return unsafe.String(unsafe.SliceData(p.buf[s.from:]), s.to-s.from) // no string outlives Compact
 }
 
-// shortText is text, shortened to the length of a name, and counted as used.
+// shortText is text, blanked, shortened to the length of a name, and counted as used.
 func (p *parser) shortText(index uint64) string {
 	s := p.text(index)
 	switch {
 	case !p.useText(min(len(s), nameStart)):
 		return ""
 	case len(s) <= maxName:
-		return s
+		return p.blank(s)
 	case p.shortened == nil:
 		p.shortened = map[uint64]string{}
 	}
 	if p.shortened[index] == "" {
-		p.shortened[index] = normalize(s)
+		p.shortened[index] = normalize(p.blank(s))
 	}
 	return p.shortened[index]
 }
@@ -364,7 +369,7 @@ func (p *parser) mapping(id uint64) mappedFile {
 		path := p.text(p.number(message, 5))
 		path = path[max(len(path)-maxName, 0):]
 		p.useText(len(path))
-		m = mappedFile{baseName(path), p.number(message, 2), p.number(message, 4)}
+		m = mappedFile{baseName(p.blank(path)), p.number(message, 2), p.number(message, 4)}
 		if p.mapped == nil {
 			p.mapped = map[int]mappedFile{}
 		}

@@ -75,6 +75,8 @@ type Profile struct {
 	// VersionLabels is the stacks.VersionLabels of the label that gave its version, or 0 if it has none or that is not known.
 	// It is not in Body, since the digest of a resend must stay what earlier releases made of it.
 	VersionLabels uint8
+	// AsSent is the Body with the credentials of its frames, if it had any. Digests cover that one. It is not stored.
+	AsSent []byte
 	// Was has the Service and the Body that c298602d gave it, if those differ. It is not stored.
 	Was *Profile
 	// WithoutOperations is the Body that releases up to 1672ed94 gave it, if that differs and a region may look for its digest. It is not stored.
@@ -287,7 +289,7 @@ func (b *Batch) Size() int {
 		n += len(p.request)
 	}
 	for _, p := range b.profiles {
-		if n += len(p.Body) + len(p.WithoutOperations); p.Was != nil {
+		if n += len(p.Body) + len(p.AsSent) + len(p.WithoutOperations); p.Was != nil {
 			n += len(p.Was.Body)
 		}
 	}

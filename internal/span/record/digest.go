@@ -75,6 +75,9 @@ func (b *Batch) digestProfiles(profiles []Profile) {
 			body := xxh3.Hash128(as.Body).Bytes()
 			d.add(xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], identity), uint64(p.End)), as.Service...)), p.End)
 		}
+		if p.AsSent != nil {
+			p.Body = p.AsSent
+		}
 		add(&b.digest, &p, p.Identity)
 		if p.WithoutOperations != nil {
 			p.Body = p.WithoutOperations
