@@ -10,8 +10,11 @@
 
 **Fix.** If nothing in the profile or its series names CPU time, wall time or samples, it is refused only when the request has nothing to store. Otherwise it is passed over, and counted in `tracefold_intake_ignored_profiles_total`.
 
-**Considered.** To store the others and still answer 400 loses nothing, but breaks the promise that a request is taken or refused whole. OTLP's partial success would fit, but a push has nothing like it.
+**Second fix.** That left the sender of such a profile with a plain 200, and [L1110](L1110-async-profilers-types.md) showed that a real CPU profile can be among them. The answer now names the types that were not stored.
+OTLP has a partial success for that, which Collectors log. A push has nothing like it, so over HTTP it gets a header, and over gRPC nothing. A push names its series in `__name__`, though, and one that says CPU or wall time there is refused with 400.
+
+**Considered.** To store the others and still answer 400 loses nothing, but tells the sender that all were lost.
 
 **What cannot be known.** A CPU profile with no sign of that, in a request with one that is stored, looks like a profile of anything else.
 
-**Tests.** `TestAProfileOfAnotherKindCostsNoCPUProfileInItsRequest` in `internal/edge/intake` failed before.
+**Tests.** `TestAProfileOfAnotherKindCostsNoCPUProfileInItsRequest` in `internal/edge/intake` failed before the first fix, and `TestAnOTLPAnswerNamesAProfileOfAnUnknownTypeThatIsNotStored` before the second.

@@ -34,7 +34,11 @@ func (s *Server) openGRPC(in *unary.Call) (unary.Handler, *unary.Failure) {
 		defer c.release()
 		read := func() error { return c.readMessage(in) }
 		ticket := Ticket{From: in.From, Profiles: in.Method == pushMethod || in.Method == profilesMethod}
-		return failure(s.take(in.Context, c, body{ticket: ticket, encoding: in.Encoding, read: read, peek: in.Peek, cutOff: in.CutOff}, decode), in.From)
+		err := s.take(in.Context, c, body{ticket: ticket, encoding: in.Encoding, read: read, peek: in.Peek, cutOff: in.CutOff}, decode)
+		if in.Method == profilesMethod {
+			in.Reply = c.passed.otlpAnswer(false)
+		}
+		return failure(err, in.From)
 	}, nil
 }
 

@@ -89,21 +89,21 @@ func isProtobuf(mediaType string) bool {
 }
 
 // takeHTTP runs a request with the decoder that choose returns for it.
-func (s *Server) takeHTTP(w http.ResponseWriter, r *http.Request, choose func(*http.Request) (decoder, error)) (ignored int, err error) {
+func (s *Server) takeHTTP(w http.ResponseWriter, r *http.Request, choose func(*http.Request) (decoder, error)) (passedOver, error) {
 	if err := s.allowed(r.Header.Get("Authorization"), r.TLS); err != nil {
-		return 0, err
+		return passedOver{}, err
 	}
 	decode, err := choose(r)
 	if err != nil {
-		return 0, err
+		return passedOver{}, err
 	}
 	if r.ContentLength == 0 && r.Header.Get("Content-Length") == "" { // whatever follows the headers would pass for nothing
-		return 0, malformed.errorf("the request does not say how long it is: give Content-Length, or send chunks with HTTP/1.1")
+		return passedOver{}, malformed.errorf("the request does not say how long it is: give Content-Length, or send chunks with HTTP/1.1")
 	}
 	limitReading(w)
 	c, err := s.open(callBytes)
 	if err != nil {
-		return 0, err
+		return passedOver{}, err
 	}
 	defer c.release()
 	err = s.take(r.Context(), c, body{
@@ -113,7 +113,7 @@ func (s *Server) takeHTTP(w http.ResponseWriter, r *http.Request, choose func(*h
 		read:     func() error { return c.readAll(r.Body, r.ContentLength) },
 		cutOff:   func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) },
 	}, decode)
-	return c.ignored, err
+	return c.passed, err
 }
 
 func limitReading(w http.ResponseWriter) {
@@ -173,7 +173,7 @@ func Unavailable(w http.ResponseWriter, r *http.Request, reason error) {
 
 func (s *Server) serveOTLP(fromProtobuf, fromJSON decoder) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
+		passed, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
 			switch t := mediaType(r); {
 			case isProtobuf(t):
 				return fromProtobuf, nil
@@ -183,7 +183,12 @@ func (s *Server) serveOTLP(fromProtobuf, fromJSON decoder) http.HandlerFunc {
 				return nil, unsupported.errorf("Content-Type is %.60q: use %s or %s", t, typeProtobuf, typeJSON)
 			}
 		})
-		answerOTLP(w, r, err)
+		if err != nil || passed.unknown == 0 {
+			answerOTLP(w, r, err)
+			return
+		}
+		w.Header().Set("Content-Type", mediaType(r))
+		_, _ = w.Write(passed.otlpAnswer(mediaType(r) == typeJSON))
 	}
 }
 
@@ -205,17 +210,17 @@ func answerOTLP(w http.ResponseWriter, r *http.Request, err error) {
 }
 
 func (s *Server) serveIngest(w http.ResponseWriter, r *http.Request) {
-	ignored, err := s.takeHTTP(w, r, ingestDecoder)
+	passed, err := s.takeHTTP(w, r, ingestDecoder)
 	if err != nil {
 		refusePlain(w, r, err)
-	} else if ignored > 0 {
+	} else if passed.profiles > 0 {
 		fmt.Fprintln(w, "not stored: tracefold keeps profiles of CPU and wall time only")
 	}
 }
 
 // servePush speaks the unary form of the Connect protocol.
 func (s *Server) servePush(w http.ResponseWriter, r *http.Request) {
-	_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
+	passed, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
 		switch t := mediaType(r); t {
 		case typeConnect, typeProtobuf:
 			return pushedProfiles, nil
@@ -228,6 +233,9 @@ func (s *Server) servePush(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		refuseConnect(w, r, err)
 		return
+	}
+	if passed.unknown > 0 { // the answer to a push has no fields
+		w.Header().Set("Tracefold-Warning", passed.message())
 	}
 	if mediaType(r) == typeJSON {
 		answerOTLP(w, r, nil) // an empty object

@@ -120,8 +120,8 @@ type call struct {
 	wire     []byte // the body as it came, or as plain protobuf if it was JSON or had to be changed
 	sent     int    // its size as it came
 	*dropping
-	slim    bool // see Config
-	ignored int  // profiles of other things than CPU
+	slim   bool // see Config
+	passed passedOver
 
 	unread  body  // zero once it is read
 	readErr error // of that

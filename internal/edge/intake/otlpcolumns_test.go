@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"go.opentelemetry.io/collector/pdata/pprofile"
+	"go.opentelemetry.io/collector/pdata/pprofile/pprofileotlp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"tracefold/internal/edge/intake/topprof"
 	"tracefold/internal/edge/intake/topprof/otlptest"
@@ -108,7 +111,7 @@ func TestAProfileOfAnotherKindCostsNoCPUProfileInItsRequest(t *testing.T) {
 		name, unit, _ := strings.Cut(other, "/")
 		push := append(series(name, pprofOf(name, unit, 5)), series("process_cpu", cpuProfile(3e8))...)
 		answer := e.post(pushPath, "application/proto", push)
-		if _, profiles := sink.drain(); answer.code != http.StatusOK || !strings.HasSuffix(describe(profiles), " 300ms") {
+		if _, profiles := sink.drain(); answer.code != http.StatusOK || !strings.Contains(answer.header.Get("Tracefold-Warning"), other) || !strings.HasSuffix(describe(profiles), " 300ms") {
 			t.Errorf("a push with %s: answered %+v and stored %q", other, answer, describe(profiles))
 		}
 		r := thirtySamples()
@@ -129,6 +132,33 @@ func TestAProfileOfAnotherKindCostsNoCPUProfileInItsRequest(t *testing.T) {
 		answer := e.post(pushPath, "application/proto", append(both[0], both[1]...))
 		if _, profiles := sink.drain(); answer.code != http.StatusBadRequest || len(profiles) > 0 {
 			t.Errorf("%s: answered %+v and stored %q", name, answer, describe(profiles))
+		}
+	}
+}
+
+// L195.
+func TestAnOTLPAnswerNamesAProfileOfAnUnknownTypeThatIsNotStored(t *testing.T) {
+	e := start(t, Config{}, newMemorySink())
+	for _, c := range []struct {
+		name, unit string
+		rejected   int64
+	}{{"perf_events", "total", 1}, {"alloc_space", "bytes", 0}} {
+		r := thirtySamples()
+		second := r.ResourceProfiles().At(0).ScopeProfiles().At(0).Profiles().AppendEmpty()
+		r.Profile.CopyTo(second)
+		r.SetType(second.SampleType(), c.name, c.unit)
+		r.SetType(second.PeriodType(), c.name, c.unit)
+		request := pprofileotlp.NewExportRequestFromProfiles(r.Profiles)
+		asJSON, asProtobuf := pprofileotlp.NewExportResponse(), pprofileotlp.NewExportResponse()
+		must(0, asJSON.UnmarshalJSON([]byte(e.post(profilesPath, typeJSON, must(request.MarshalJSON())).body)))
+		must(0, asProtobuf.UnmarshalProto([]byte(e.post(profilesPath, typeProtobuf, must(request.MarshalProto())).body)))
+		conn := must(grpc.NewClient(e.conn.Target(), grpc.WithTransportCredentials(insecure.NewCredentials())))
+		byGRPC := must(pprofileotlp.NewGRPCClient(conn).Export(t.Context(), request))
+		must(0, conn.Close())
+		for i, answer := range []pprofileotlp.ExportResponse{asJSON, asProtobuf, byGRPC} {
+			if s := answer.PartialSuccess(); s.RejectedProfiles() != c.rejected || strings.Contains(s.ErrorMessage(), c.name+"/"+c.unit) != (c.rejected > 0) {
+				t.Errorf("%s, by protocol %d: %d were rejected, with %q", c.name, i, s.RejectedProfiles(), s.ErrorMessage())
+			}
 		}
 	}
 }

@@ -37,17 +37,15 @@ type gathered struct {
 	profiles []record.Profile
 	size     int // decompressed
 	spent    stacks.Spent
-	// unknown is the refusal of the last profile that gave stacks.ErrNoSignOfTime.
-	unknown error
 }
 
 // batch returns what there is to store. Collectors put many senders' profiles into one request, and never send
-// a refused one again. So an unknown profile that shows no sign of time is refused only if that costs no other.
+// a refused one again. So an unknown profile that shows no sign of time has its request refused only if that costs no other.
 func (g *gathered) batch() (*record.Batch, error) {
-	if g.unknown != nil && len(g.profiles) == 0 {
-		return nil, g.unknown
+	if g.passed.unknown > 0 && len(g.profiles) == 0 {
+		return nil, unreadable(g.passed.why)
 	}
-	ignoredProfiles.Add(float64(g.ignored))
+	ignoredProfiles.Add(float64(g.passed.profiles))
 	return record.ProfileBatch(g.profiles...), nil
 }
 
@@ -76,7 +74,7 @@ type upload struct {
 // If it has a push id and nothing says when it was, its end is 0, so that a resend has the same end.
 func (g *gathered) add(u upload) error {
 	switch {
-	case len(g.profiles)+g.ignored == MaxPushedProfiles:
+	case len(g.profiles)+g.passed.profiles == MaxPushedProfiles:
 		return tooLarge.errorf("the request has over %d profiles", MaxPushedProfiles)
 	case u.other:
 		return g.ignore()
@@ -116,7 +114,7 @@ func (g *gathered) add(u upload) error {
 	case errors.Is(err, stacks.ErrNotCPU):
 		return g.ignore()
 	case errors.Is(err, stacks.ErrNoSignOfTime):
-		g.unknown = unreadable(err)
+		g.passed.unknown, g.passed.why = g.passed.unknown+1, err
 		return g.ignore()
 	case err != nil:
 		return unreadable(err)
@@ -182,6 +180,6 @@ func (g *gathered) takeTurns() error {
 // ignore passes over a profile of another type. SDKs send those of memory and locks to the
 // same place by default, and would log an error for each one refused.
 func (g *gathered) ignore() error {
-	g.ignored++
+	g.passed.profiles++
 	return nil
 }

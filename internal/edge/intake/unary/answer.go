@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"encoding/binary"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -65,7 +66,7 @@ func (call *Call) answer(failure *Failure) {
 		time.AfterFunc(time.Until(time.Now().Add(failure.After).Round(together)), func() { call.answer(failure) })
 		return
 	}
-	for failure == nil && !call.abandoned && min(c.window, c.callWindow+call.granted) < Prefix {
+	for failure == nil && !call.abandoned && min(c.window, c.callWindow+call.granted) < int64(Prefix+len(call.Reply)) {
 		call.await()
 	}
 	first := c.out.Len() == 0
@@ -92,8 +93,12 @@ func (call *Call) finish(failure *Failure) {
 		last = failure.encode()
 	} else {
 		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: call.id, BlockFragment: okHeaders, EndHeaders: true})
-		_ = c.framer.WriteData(call.id, false, emptyMessage)
-		c.window -= Prefix
+		message := emptyMessage
+		if len(call.Reply) > 0 {
+			message = append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(call.Reply))), call.Reply...)
+		}
+		_ = c.framer.WriteData(call.id, false, message)
+		c.window -= int64(len(message))
 	}
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: call.id, BlockFragment: last, EndHeaders: true, EndStream: true})
 	if !call.ended {

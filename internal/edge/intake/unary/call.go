@@ -27,6 +27,8 @@ type Call struct {
 	Authorization string
 	From          string
 	TLS           *tls.ConnectionState // nil without TLS
+	// Reply is the message of a successful answer, which only the handler may set. It must fit one frame of 16 KiB.
+	Reply []byte
 	// Holds is the most of its bytes that the server keeps for the handler.
 	Holds int
 	// Context ends when the client gives up, or the call is answered. In the handler it has the handler's task.

@@ -1,4 +1,4 @@
-// Package unary serves gRPC calls of one message whose answer is empty, over HTTP/2.
+// Package unary serves gRPC calls of one message whose answer is short, over HTTP/2.
 //
 // It takes the place of grpc-go's server, which costs an edge 7 to 10% more
 // (journal/carrying.md). A connection and each of its calls are tasks of package beat, and an idle connection
