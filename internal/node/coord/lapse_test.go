@@ -16,6 +16,7 @@ func TestNodesHaveTimeToRegisterAgainAfterAStall(t *testing.T) {
 		life, die := context.WithCancel(t.Context())
 		defer die()
 		a, slow, dead := m.Join(t.Context(), Member{Name: "a"}), m.Join(t.Context(), Member{Name: "slow"}), m.Join(life, Member{Name: "dead"})
+		synctest.Wait() // until a has heard of the others
 		before := slow.Self()
 		for _, name := range []string{"a", "slow", "dead"} {
 			m.Cut(name)
@@ -42,6 +43,7 @@ func TestANodeWhoseRenewalsAreAlwaysLateStillSeesDeaths(t *testing.T) {
 		m := NewMem(2)
 		a := m.Join(t.Context(), Member{Name: "a"})
 		m.Join(t.Context(), Member{Name: "b"})
+		synctest.Wait() // until a has heard of b
 		m.Cut("b")
 		for began := time.Now(); time.Since(began) < mostExcused+3*leaseLife; {
 			m.Cut("a")
