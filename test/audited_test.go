@@ -114,7 +114,7 @@ func (s *system) wipe(nodes ...cluster.Process) {
 
 // backUp copies the disks of stopped nodes. The result puts the copies back.
 func (s *system) backUp(nodes ...cluster.Process) (restore func()) {
-	dir := s.t.TempDir()
+	dir := s.dirBesideData()
 	for _, n := range nodes {
 		s.must(os.CopyFS(filepath.Join(dir, n.Name), os.DirFS(n.DataDir)))
 	}

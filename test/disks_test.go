@@ -44,7 +44,7 @@ func (s *system) damage(n cluster.Process) {
 }
 
 func TestEveryFileOfAStoppedNodeDamaged(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.audited(audit.Config{}, func(*audit.Audit) {
 		s.cutUntilSpooled(2 * window)
 		victims := []cluster.Process{s.leader(), s.centers()[0]}
@@ -58,7 +58,7 @@ func TestEveryFileOfAStoppedNodeDamaged(t *testing.T) {
 }
 
 func TestEveryFileOfARunningNodeDamaged(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.audited(audit.Config{}, func(*audit.Audit) {
 		s.cutUntilSpooled(2 * window)
 		victims := []cluster.Process{s.leader(), s.centers()[0]}
@@ -162,7 +162,7 @@ func (s *system) tamper(ctx context.Context, calls, fault string, args ...string
 
 // Nothing restarts the nodes here: they must come back by themselves, in the same processes.
 func TestFailedSyncs(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	awaitAll := func() {
 		for _, n := range s.Nodes {
 			s.must(s.AwaitReady(t.Context(), n))

@@ -31,7 +31,10 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		return
 	}
-	dir, err := os.MkdirTemp("", "tracefold-test-")
+	if err := keepFilesInMemory(); err != nil {
+		panic(err)
+	}
+	dir, err := os.MkdirTemp(os.Getenv("GOTMPDIR"), "tracefold-test-") // beside the tests' directories, which link to the binary
 	if err != nil {
 		panic(err)
 	}
@@ -47,6 +50,7 @@ func TestMain(m *testing.M) {
 type system struct {
 	*cluster.Running
 	t       *testing.T
+	dir     string
 	regions []load.Region
 	center  string // a URL
 	records []string
@@ -62,7 +66,9 @@ func up(t *testing.T, local cluster.Local) *system {
 
 // start is up for a test that chooses its own window and grace.
 func start(t *testing.T, local cluster.Local) *system {
-	local.Dir, local.Binary = t.TempDir(), binary
+	if local.Binary = binary; local.Dir == "" {
+		local.Dir = t.TempDir()
+	}
 	if local.Settings.LinkRate == 0 {
 		local.Settings.LinkRate = config.DefaultLinkRate
 	}
@@ -70,7 +76,7 @@ func start(t *testing.T, local cluster.Local) *system {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &system{Running: running, t: t}
+	s := &system{Running: running, t: t, dir: local.Dir}
 	t.Cleanup(s.stop)
 	regions, centers, err := load.ReadCluster(local.Dir)
 	if err != nil {

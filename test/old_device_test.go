@@ -16,7 +16,7 @@ var oldDevice = flag.Bool("old-device", false, "run the test of a voter whose de
 
 // snapshot is backUp for a whole device. A node knows a copy by the inode of its state, so that inode is kept too.
 func (s *system) snapshot(n cluster.Process) (restore func()) {
-	state, link := filepath.Join(n.DataDir, "coord", "state"), filepath.Join(s.t.TempDir(), "state")
+	state, link := filepath.Join(n.DataDir, "coord", "state"), filepath.Join(s.dirBesideData(), "state")
 	restoreFiles := s.backUp(n)
 	s.must(os.Link(state, link))
 	return func() {
@@ -35,7 +35,7 @@ func TestSpansThatOnlyTheThirdVoterHasCountAfterADeviceWentBack(t *testing.T) {
 	}
 	for _, link := range []string{"heal", "cut"} {
 		t.Run(link, func(t *testing.T) {
-			s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+			s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 			lagging, old, intact := s.edges()[0], s.edges()[1], s.edges()[2]
 			s.audited(mayLose, func(*audit.Audit) {
 				s.link("r1", link)

@@ -61,7 +61,7 @@ func (s *system) awaitReady(nodes []cluster.Process) {
 }
 
 func TestOneOldDiskOfARegionLosesNothing(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	s.audited(audit.Config{}, func(*audit.Audit) {
 		s.link("r1", "cut")
 		s.startOnAnOldDisk(s.edges())
@@ -72,7 +72,7 @@ func TestOneOldDiskOfARegionLosesNothing(t *testing.T) {
 }
 
 func TestOneOldDiskOfTheCenterLosesNothing(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3})
 	s.audited(audit.Config{}, func(*audit.Audit) {
 		s.startOnAnOldDisk(s.centers())
 		s.restart(s.centers()[2])

@@ -43,7 +43,7 @@ func TestOneDamagedNode(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Run("seed="+text, func(t *testing.T) {
-			s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+			s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 			s.variant = workload.Messy
 			stopAsking := s.askCenters()
 			record := s.audited(audit.Config{}, func(*audit.Audit) {
