@@ -55,6 +55,7 @@ func TestAFloodOfLargeRequestsStaysUnderAMemoryCap(t *testing.T) {
 			var known bool
 			if code, known = map[int]codes.Code{200: codes.OK, 503: codes.Unavailable, 413: codes.ResourceExhausted}[r.code]; !known {
 				t.Errorf("answered %+v", r)
+				return
 			}
 		}
 		switch {

@@ -119,11 +119,16 @@ func (b *budget) makeRoom(asker *lease, goal int64) {
 			return
 		}
 		held -= l.held
-		b.remove(l)
-		b.reading.Remove(l.place)
-		l.evicted = true
-		l.cutOff()
+		b.evict(l)
 	}
+}
+
+// evict cuts off a request whose body is arriving.
+func (b *budget) evict(l *lease) {
+	b.remove(l)
+	b.reading.Remove(l.place)
+	l.evicted = true
+	l.cutOff()
 }
 
 func (b *budget) remove(l *lease) {

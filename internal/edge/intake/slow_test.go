@@ -103,6 +103,28 @@ func TestSlowSendersLockNobodyOut(t *testing.T) {
 	}
 }
 
+// Like many clients, this sender reads no answer until it has written its whole body. Its pause is the fault.
+func TestASenderThatIsCutOffGetsItsAnswerAfterAPause(t *testing.T) {
+	t.Parallel()
+	const size, sent = 15 << 20, 100
+	e := start(t, Config{}, newMemorySink())
+	conn := must(net.Dial("tcp", e.http.Listener.Addr().String()))
+	defer conn.Close()
+	must(fmt.Fprintf(conn, "POST /v1/traces HTTP/1.1\r\nHost: x\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s", typeProtobuf, size, make([]byte, sent)))
+	e.awaitStalls(t, 1, new(atomic.Int32))
+	e.budget.mu.Lock()
+	e.budget.evict(e.budget.reading.Front().Value.(*lease))
+	e.budget.mu.Unlock()
+
+	time.Sleep(2 * time.Second)
+	if _, err := conn.Write(make([]byte, size-sent)); err != nil {
+		t.Fatal(err)
+	}
+	if answer, err := io.ReadAll(conn); err != nil || !bytes.HasPrefix(answer, []byte("HTTP/1.1 503")) {
+		t.Errorf("%v: %.200q", err, answer)
+	}
+}
+
 func TestASlowSenderIsServedWhileThereIsRoom(t *testing.T) {
 	t.Parallel()
 	e, request := start(t, Config{}, newMemorySink()), asProtobuf(traces(1000, 400))

@@ -31,7 +31,8 @@ const (
 	idleFor       = 2 * time.Minute
 	stalledFor    = 30 * time.Second // a client that reads nothing
 	lingerFor     = 500 * time.Millisecond
-	maxUnread     = 256 << 10 // of a body, past which its connection is not used again
+	drainFor      = 30 * time.Second // the rest of a body that was answered early
+	maxUnread     = 256 << 10        // of a body, past which its connection is not used again
 )
 
 // Server is safe to Serve on several listeners.
@@ -84,6 +85,7 @@ type conn struct {
 	in     *bufio.Reader    // of limit
 	idle   atomic.Bool      // before a request
 	used   atomic.Bool      // one has begun
+	unread bool             // the client may still be sending the last request's body
 }
 
 func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn, others *handOver) {
@@ -133,7 +135,9 @@ func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn, o
 			return serving.Err() != nil || s.MaxAge != nil && time.Now().After(expiry) || s.Dismisses != nil && s.Dismisses(made)
 		}
 		if !c.serveRequest(ctx, last) {
-			c.linger()
+			if c.linger(); c.unread {
+				c.drain(serving)
+			}
 			return
 		}
 		_ = socket.SetReadDeadline(time.Now().Add(idleFor))
@@ -206,6 +210,7 @@ func (c *conn) serveRequest(ctx context.Context, last func() bool) bool {
 		c.Handler.ServeHTTP(w, r)
 	}
 	again := !r.Close && r.ProtoAtLeast(1, 1) && w.header.Get("Connection") != "close" && !last() && in.finish()
+	c.unread = r.ContentLength != 0 && in.err != io.EOF //nolint:errorlint // as readers return it
 	return w.send(r, again) == nil && again
 }
 
@@ -250,5 +255,13 @@ func (c *conn) linger() {
 		}
 	}
 	_ = c.socket.SetReadDeadline(time.Now().Add(lingerFor))
+	_, _ = io.Copy(io.Discard, c.socket)
+}
+
+// drain discards what the client sends, until it closes or serving ends. Many clients read no answer before they have
+// written their whole body. If the connection closed first, a slow one would get a broken pipe in place of its refusal.
+func (c *conn) drain(serving context.Context) {
+	_ = c.socket.SetReadDeadline(time.Now().Add(drainFor))
+	defer context.AfterFunc(serving, func() { _ = c.socket.SetReadDeadline(time.Now()) })()
 	_, _ = io.Copy(io.Discard, c.socket)
 }
