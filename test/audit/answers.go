@@ -90,8 +90,8 @@ func (j *judge) checkAnswer(p Poll, a Answer) {
 	}
 	for operation := range may {
 		got, low, high := a.row(operation), measure(operation, must[operation]), measure(operation, may[operation])
-		text := fmt.Sprintf("%s: %v: %s has %d with %d errors; %d to %d were due, with %d to %d errors; marks %v",
-			p.Center, a, operation, got.Count, got.Errors, low.Count, high.Count, low.Errors, high.Errors, a.Incomplete)
+		text := fmt.Sprintf("%s: %v: %s has %s; %d to %d were due, with %d to %d errors; %s",
+			p.Center, a, operation, a.describeRow(operation), low.Count, high.Count, low.Errors, high.Errors, a.caveats())
 		short := exceeds(low, got)
 		switch a.View {
 		case edgesView: // a caller may be due later than its callee, and the gate is for the run as a whole
@@ -192,7 +192,7 @@ func (j *judge) checkMarks(p, next Poll, a Answer) {
 		gap := unsealed || after.State == "pending" || before.State == "lost" && after.State == "lost"
 		amiss := before.State == "lost" || p.Final && !before.whole() || len(before.Incomplete) > 0 && len(after.Incomplete) > 0
 		if gap && !covers(a.Gaps, start) || amiss && !a.marks(start) {
-			j.fail(GapsShown, "%s: %v does not show what is amiss with %v; gaps %v, marks %v", p.Center, a, before, a.Gaps, a.Incomplete)
+			j.fail(GapsShown, "%s: %v does not show what is amiss with %v; %s", p.Center, a, before, a.caveats())
 		}
 		// The list counts only spans, so a lost window with none may still have profiles, or calls that were joined.
 		empty := before.State == "lost" && after.State == "lost" && before.Spans+after.Spans == 0 &&

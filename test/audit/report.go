@@ -33,7 +33,7 @@ func Report(r *Record, violations []Violation) string {
 		texts := slices.Compact(byRule[rule])
 		fmt.Fprintf(&b, "BROKEN %d times: %s\n", len(texts), rule)
 		for i := 0; i < len(texts); i += 1 + len(texts)/6 {
-			fmt.Fprintf(&b, "    %.500s\n", texts[i])
+			fmt.Fprintf(&b, "    %s\n", texts[i])
 		}
 	}
 	if len(violations) == 0 {
@@ -158,4 +158,24 @@ func (r *Record) ages(since time.Time) map[cell]time.Duration {
 		}
 	}
 	return ages
+}
+
+// describeRow tells a row that is absent from one that is 0.
+func (a Answer) describeRow(operation string) string {
+	if !slices.ContainsFunc(a.Rows, func(r Row) bool { return r.Operation == operation }) {
+		return "no row"
+	}
+	row := a.row(operation)
+	return fmt.Sprintf("%d with %d errors", row.Count, row.Errors)
+}
+
+// caveats lists all that an answer says it lacks or may lack.
+func (a Answer) caveats() string {
+	list := func(runs []Run) (texts []string) {
+		for _, r := range runs {
+			texts = append(texts, fmt.Sprintf("%s to %s: %s", clock(r.Start), clock(r.End), r.State+r.Reason))
+		}
+		return texts
+	}
+	return fmt.Sprintf("gaps %q, marks %q", list(a.Gaps), list(a.Incomplete))
 }
