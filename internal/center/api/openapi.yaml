@@ -647,6 +647,7 @@ components:
         late: {type: boolean, description: Several more copies should have been completed by now.}
         error: {type: string, description: Why copying fails now.}
         failing_since: {type: string, format: date-time}
+        other_history: {type: string, description: "The newest snapshot of a history that this center did not start from, whose files stay in the bucket."}
 
     Receivers:
       type: object

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"tracefold/internal/base/codec"
 )
 
 // ErrNoObject means that the bucket is there, and says that it has no such object.
@@ -116,9 +119,12 @@ func (s *s3) ReadAt(ctx context.Context, name string, offset, n int64) (data []b
 			return err
 		}
 		body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		switch refusal := minio.ToErrorResponse(err); {
+		case refusal.Code == minio.NoSuchKey:
 			return ErrNoObject
-		} else if err != nil {
+		case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable: // even an empty object has a page, and no caller begins past the end
+			return fmt.Errorf("%w: it is cut short", codec.ErrCorrupt)
+		case err != nil:
 			return err
 		}
 		defer body.Close()

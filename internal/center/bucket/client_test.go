@@ -14,6 +14,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tracefold/internal/base/codec"
 )
 
 var testKeys = StaticKeys("id", "secret", "", "us-east-1")
@@ -43,6 +45,17 @@ func TestKeysThatAreLimitedToAPrefixSuffice(t *testing.T) {
 	}
 	if err := b.Put(t.Context(), "x", nil); err == nil || err.Error() != "put x in the bucket: Access Denied." {
 		t.Errorf("a refusal reads %q", err)
+	}
+}
+
+// Y1241: only an object that is known to be damaged is uploaded again.
+func TestAnObjectThatWasCutToNothingIsCorrupt(t *testing.T) {
+	b := serve(t, testKeys, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+		fmt.Fprint(w, "<Error><Code>InvalidRange</Code></Error>")
+	})
+	if _, err := b.ReadAt(t.Context(), "x", 0, 100); !errors.Is(err, codec.ErrCorrupt) {
+		t.Errorf("reading it gives %v", err)
 	}
 }
 

@@ -32,6 +32,8 @@ type BucketStatus struct {
 	// Error is why copying fails, which it has done since FailingSince.
 	Error        string    `json:"error,omitempty"`
 	FailingSince time.Time `json:"failing_since,omitzero"`
+	// OtherHistory names the newest snapshot of a history that this center did not start from, whose files stay in the bucket.
+	OtherHistory string `json:"other_history,omitempty"`
 }
 
 // BucketStatus returns nil if the center neither has a bucket nor needs one. It answers also while the ledger waits for the bucket.
@@ -69,7 +71,7 @@ func (u *uploader) takeOver(ctx context.Context) {
 
 // report records the outcome of a round.
 func (u *uploader) report(ctx context.Context, failure error) {
-	next := BucketStatus{Node: u.cluster.Self().Name, Started: cmp.Or(u.health.Started, u.Now())}
+	next := BucketStatus{Node: u.cluster.Self().Name, Started: cmp.Or(u.health.Started, u.Now()), OtherHistory: u.otherHistory()}
 	if failure != nil {
 		const most = 1000 // part of it is the server's own text
 		words := strings.FieldsFunc(failure.Error(), func(c rune) bool { return c == ' ' || !unicode.IsPrint(c) })

@@ -31,7 +31,7 @@ func newTieredFiles(disks *store.Store, l *Ledger) tieredFiles {
 // labelSuffix ends the name of the object that has a file's label.
 const labelSuffix = ".label"
 
-func objectName(installation, file string) string { return "files/" + installation + "/" + file }
+func objectName(installation, file string) string { return filesPrefix + installation + "/" + file }
 
 var errNoBucket = errors.New("some of history is only in a bucket, and this node's configuration names none")
 

@@ -20,6 +20,7 @@ import (
 
 const (
 	snapshotsPrefix = "snapshots/"
+	filesPrefix     = "files/"
 	bucketStateKey  = "bucket/state"
 
 	// These keys are part of every View. The first has the installation that the objects are named for, and is written once the bucket has been read.
@@ -118,8 +119,8 @@ type bucketState struct {
 	Saved      time.Time `json:",omitzero"` // when the last that was finished was taken
 	// Since names a snapshot that the bucket has had. The right bucket has that one, or a later one.
 	Since string `json:",omitempty"`
-	// Shared means that the bucket has had a history which this ledger did not start from. No object is then deleted that the ledger has not named.
-	Shared bool `json:",omitempty"`
+	// From is the ID of the snapshot that this term's ledger was rebuilt from, if it was.
+	From string `json:",omitempty"`
 }
 
 func (l *Ledger) bucketState(ctx context.Context) (s bucketState, _ error) {
@@ -159,25 +160,44 @@ func (u *uploader) beginTerm(ctx context.Context, newest snapshotID) error {
 	u.state = bucketState{snapshotID: snapshotID{Term: newest.Term + 1, ID: rand.Text()[:12], Installation: cmp.Or(newest.Installation, u.cfg.installation())}}
 	last := []coord.Op{coord.Put(bucketKey, []byte(u.state.Installation)), coord.Put(tickKey, []byte{1})}
 	if newest.Term == 0 {
+		if err := u.checkUnused(ctx); err != nil {
+			return err
+		}
 		return u.saveState(ctx, last...)
 	}
-	if u.state.Since, u.state.Shared = newest.name(), !v.empty(); u.state.Shared {
+	if u.state.Since = newest.name(); !v.empty() {
 		slog.Error("The bucket has a later history than this center. It is neither read nor deleted", "snapshot", newest.name())
 		return u.saveState(ctx, last...)
 	}
-	data, err := u.cfg.Bucket.ReadAt(ctx, newest.name(), 0, -1)
+	entries, err := u.readSnapshot(ctx, newest.name())
 	if err != nil {
 		return err
 	}
 	slog.Warn("Rebuilding the ledger from the bucket", "snapshot", newest.name())
-	others, heads, err := decodeSnapshot(data)
-	if err != nil {
-		return fmt.Errorf("%s: %w", newest.name(), err)
+	u.state.From = newest.ID
+	// The ledger counts as empty until it has the heads, which must go together.
+	var heads []coord.Op
+	var others [][]coord.Op
+	for _, e := range entries {
+		if put := coord.Put(e.Key, e.Value); kindOf(e.Key) == kindHead {
+			heads = append(heads, put)
+		} else {
+			others = append(others, []coord.Op{put})
+		}
 	}
 	if done, err := coord.Split(ctx, u.cluster, []coord.Cond{u.fence}, others); !done {
 		return cmp.Or(err, errOvertaken)
 	}
 	return u.saveState(ctx, slices.Concat(last, heads, []coord.Op{coord.Put(rebuiltKey, []byte{1}), coord.Put(evictedKey, []byte{1})})...)
+}
+
+// checkUnused fails if a bucket without a snapshot has files. A copy of a bucket gets its snapshot last, and to begin there would delete all that came before it.
+func (u *uploader) checkUnused(ctx context.Context) error {
+	names, err := u.cfg.Bucket.List(ctx, filesPrefix)
+	if err == nil && len(names) > 0 {
+		err = fmt.Errorf("the bucket has %d files of a history, but no snapshot, as while it is being copied; if the snapshot is gone for good, delete the objects under %s", len(names), filesPrefix)
+	}
+	return err
 }
 
 // snapshot is what one round uploads.
@@ -188,23 +208,33 @@ type snapshot struct {
 }
 
 // takeSnapshot reads the ledger last. So a file of digests is only in a snapshot that counts its requests.
-func (l *Ledger) takeSnapshot(ctx context.Context) (s snapshot, _ error) {
-	for _, b := range l.cfg.Beside {
+func (l *Ledger) takeSnapshot(ctx context.Context) (snapshot, error) {
+	var all []coord.Entry
+	for _, b := range append(slices.Clip(l.cfg.Beside), Beside{Prefix: regionPrefix}) {
 		entries, err := l.cluster.List(ctx, b.Prefix)
 		if err != nil {
-			return s, err
+			return snapshot{}, err
 		}
-		for _, e := range entries {
-			if s.entries = append(s.entries, e); b.Files {
-				bytes, _ := l.files.Size(e.Key)
-				s.files = append(s.files, storedFile{name: e.Key, bytes: bytes})
-			}
+		all = append(all, entries...)
+	}
+	return l.snapshotOf(all)
+}
+
+// snapshotOf finds the files that some keys name.
+func (l *Ledger) snapshotOf(entries []coord.Entry) (snapshot, error) {
+	s := snapshot{entries: entries}
+	var ledger []coord.Entry
+	for _, e := range entries {
+		if strings.HasPrefix(e.Key, regionPrefix) {
+			ledger = append(ledger, e)
+		} else if slices.ContainsFunc(l.cfg.Beside, func(b Beside) bool { return b.Files && strings.HasPrefix(e.Key, b.Prefix) }) {
+			bytes, _ := l.files.Size(e.Key)
+			s.files = append(s.files, storedFile{name: e.Key, bytes: bytes})
 		}
 	}
-	entries, err := l.cluster.List(ctx, regionPrefix)
-	s.view = emptyView(l.cfg).with(entries, l.cfg)
-	s.entries, s.files = append(s.entries, entries...), append(s.files, s.view.storedFiles()...)
-	return s, cmp.Or(err, s.view.err)
+	s.view = emptyView(l.cfg).with(ledger, l.cfg)
+	s.files = append(s.files, s.view.storedFiles()...)
+	return s, s.view.err
 }
 
 // kindOf returns the kind of a key of the ledger, or nothing for any other key.
@@ -225,20 +255,20 @@ func (s snapshot) encode() (data []byte, bytes int64) {
 	return snapshotFormat.Wrap(nil, snapshotPacker.EncodeAll(data, nil)), int64(len(data))
 }
 
-// decodeSnapshot returns the operations that put a snapshot's keys back. The ledger counts as empty until it has the heads, which must go together.
-func decodeSnapshot(data []byte) (others [][]coord.Op, heads []coord.Op, err error) {
+// readSnapshot returns the keys of one in the bucket.
+func (l *Ledger) readSnapshot(ctx context.Context, name string) (entries []coord.Entry, _ error) {
+	data, err := l.cfg.Bucket.ReadAt(ctx, name, 0, -1)
+	if err != nil {
+		return nil, err
+	}
 	if data, err = snapshotFormat.Unwrap(data); err == nil {
 		data, err = snapshotUnpacker.DecodeAll(data, nil)
 	}
-	in := codec.NewReader(data)
-	for err == nil && in.Len() > 0 {
-		key := string(in.Bytes())
-		put := coord.Put(key, in.Bytes())
-		if err = in.Err(); kindOf(key) == kindHead {
-			heads = append(heads, put)
-		} else {
-			others = append(others, []coord.Op{put})
-		}
+	for in := codec.NewReader(data); err == nil && in.Len() > 0; err = in.Err() {
+		entries = append(entries, coord.Entry{Key: string(in.Bytes()), Value: in.Bytes()})
 	}
-	return others, heads, err
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return entries, nil
 }

@@ -25,7 +25,7 @@ import (
 //  2. It uploads the files that the snapshot names, and that the bucket lacks.
 //  3. It uploads the snapshot.
 //  4. If the disks are filling, it takes some of the snapshot's files off them (evict.go).
-//  5. It deletes earlier snapshots, and the objects that were there before step 1 and that the snapshot does not name.
+//  5. It deletes its earlier snapshots, and the objects that were there before step 1 and that no snapshot names (garbage.go).
 //
 // So the newest snapshot always has all its files, wherever a node dies. A node that has lost the role can do no harm either:
 // no file is named again once the ledger has dropped it, and it knows of no object that is newer than its own snapshot.
@@ -49,6 +49,9 @@ type uploader struct {
 	// As of the last round: Limits.CacheBytes, the size of the snapshot before it was compressed, and the keys that the regions dropped.
 	cacheBytes, snapshotBytes int64
 	dropped                   string
+
+	// others has the snapshots of other histories that the last round found, each with the files that it names.
+	others map[string][]storedFile
 
 	mu sync.Mutex
 	// objects has the files that are known to be in the bucket, each with whether it is this center's to delete.
@@ -177,10 +180,15 @@ func (u *uploader) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	_, others, err := u.sortSnapshots(ctx)
+	if err != nil {
+		return err
+	}
 	objects := map[string]bool{}
 	for _, name := range names {
 		name = strings.TrimPrefix(name, u.object(""))
-		objects[name] = !u.state.Shared || u.objects[name]
+		// The center of another history may still run, and have uploaded files for its next snapshot.
+		objects[name] = len(others) == 0 || u.objects[name]
 	}
 	u.objects, u.listed = objects, time.Now()
 	return nil
@@ -255,39 +263,6 @@ func (u *uploader) skip(ctx context.Context, f storedFile, err error) error {
 		return cmp.Or(u.Repair(ctx, f.region, f.whole), errOvertaken)
 	case gone:
 		return errOvertaken
-	}
-	return err
-}
-
-// deleteGarbage deletes what the snapshot that was just stored does not need, given its files.
-func (u *uploader) deleteGarbage(ctx context.Context, files []storedFile) error {
-	snapshots, err := u.snapshots(ctx)
-	if err != nil {
-		return err
-	}
-	var garbage []string
-	for _, id := range snapshots {
-		if id.Installation == u.state.Installation && id.name() < u.state.name() && (!u.state.Shared || id.ID == u.state.ID) {
-			garbage = append(garbage, id.name())
-		}
-	}
-	needed := map[string]bool{}
-	for _, f := range files {
-		needed[f.name] = true
-	}
-	for name, own := range u.objects {
-		if own && !needed[name] {
-			garbage = append(garbage, u.object(name))
-			delete(u.objects, name)
-		}
-	}
-	deletions, ctx := errgroup.WithContext(ctx)
-	deletions.SetLimit(uploadFiles)
-	for _, name := range garbage {
-		deletions.Go(func() error { return u.cfg.Bucket.Delete(ctx, name) })
-	}
-	if err = deletions.Wait(); err != nil {
-		u.listed = time.Time{}
 	}
 	return err
 }

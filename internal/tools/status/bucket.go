@@ -34,6 +34,9 @@ func printBucket(ctx context.Context, node access.Client, w io.Writer) error {
 	} else {
 		line(w, "copied", "all that the center had %s ago, by %s", since(b.CopiedAt), b.Node)
 	}
+	if b.OtherHistory != "" {
+		line(w, "keeps", "another history, which this center did not start from: %s", b.OtherHistory)
+	}
 	switch {
 	case !b.FailingSince.IsZero():
 		line(w, "failing", "for %s, from %s: %s", since(b.FailingSince), b.Node, b.Error)
