@@ -78,6 +78,8 @@ type Ring struct {
 	queue queue
 	since int64 // nothing that came earlier is kept
 	gaps  []exact.Gap
+	// missed is set from when Add leaves a request out until it queues one. That one starts a new file, by which a later run knows of the gap.
+	missed bool
 
 	disk  sync.Mutex // guards the rest
 	spare queue
@@ -89,11 +91,10 @@ type Ring struct {
 
 // queue is the requests that are not yet written.
 type queue struct {
-	records    []byte
-	keys       []uint64
-	terms      []record.Term
-	requests   []queued
-	overflowed bool // later requests were left out
+	records  []byte
+	keys     []uint64
+	terms    []record.Term
+	requests []queued
 }
 
 // queued is where a request ends in its queue.
@@ -101,6 +102,7 @@ type queued struct {
 	record, keys, terms int
 	arrival             int64
 	summary             summary
+	afterGap            bool // some were left out since the request before
 }
 
 var compressed = sync.Pool{New: func() any { return new([]byte) }}
@@ -120,6 +122,7 @@ func (r *Ring) Add(req intake.Request, b *record.Batch) {
 		defer r.mu.Unlock()
 		now := time.Now().UnixNano()
 		r.skip(1, now, now, "its region was overloaded")
+		r.missed = true
 		return
 	}
 	encoding, body := byte(req.Encoding), req.Body
@@ -136,13 +139,14 @@ func (r *Ring) Add(req intake.Request, b *record.Batch) {
 	before := len(q.records)
 	if before+entryBytes*len(q.keys)+termBytes*len(q.terms) > maxQueued {
 		r.skip(1, now, now, "its disk was too slow")
-		q.overflowed = true
+		r.missed = true
 		return
 	}
 	q.records = appendRecord(q.records, encoding, now, body)
 	q.keys = appendKeys(q.keys, b)
 	q.terms = append(q.terms, contents.Terms...)
-	q.requests = append(q.requests, queued{len(q.records), len(q.keys), len(q.terms), now, summarize(contents, now)})
+	q.requests = append(q.requests, queued{len(q.records), len(q.keys), len(q.terms), now, summarize(contents, now), r.missed})
+	r.missed = false
 	if before == 0 || len(q.records) >= flushBytes {
 		select {
 		case r.wake <- struct{}{}:

@@ -28,6 +28,7 @@ type rig struct {
 	stop     func()
 	payloads [][]byte
 	times    []int64
+	slim     bool // the region is overloaded
 }
 
 func withRing(t *testing.T, cfg Config, fn func(*rig)) {
@@ -56,6 +57,12 @@ func (r *rig) add(n, size int) {
 		_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(payload)
 		otlp := exacttest.Request("s", exacttest.Span{Trace: idOf(i), ID: 1, Payload: payload})
 		b, err := record.NewParser(nil).Traces(otlp)
+		if r.slim {
+			b, err = record.NewParser(nil).Encoded(otlp, func(int) error { return nil }, func(b *record.Batch) error {
+				b.Slim(func(span.TraceID) bool { return false })
+				return record.NewEncoder().Encode(b)
+			})
+		}
 		if err != nil {
 			r.t.Fatal(err)
 		}
@@ -145,6 +152,20 @@ func TestSurvivesRestarts(t *testing.T) {
 		r.start(Config{Bytes: 256 << 10})
 		if r.check(); r.used() > 256<<10 {
 			t.Errorf("it takes %d bytes after a restart with a smaller bound", r.used())
+		}
+	})
+}
+
+// W1200: each miss must still be explained.
+func TestARestartRemembersWhatAnOverloadLeftOut(t *testing.T) {
+	cfg := Config{Bytes: 64 << 20}
+	withRing(t, cfg, func(r *rig) {
+		for _, r.slim = range []bool{false, true, false} {
+			r.add(30, 100)
+		}
+		r.stop()
+		if r.start(cfg); r.check() != 60 {
+			t.Errorf("it has %d requests", r.check())
 		}
 	})
 }

@@ -36,9 +36,6 @@ func (r *Ring) flush() {
 		n := r.write(&q, at, rest)
 		at, rest = rest[n-1], rest[n:]
 	}
-	if q.overflowed {
-		r.breakOff()
-	}
 	r.spare = queue{records: q.records[:0], keys: q.keys[:0], terms: q.terms[:0], requests: q.requests[:0]}
 	if cap(q.records) > 8*flushBytes {
 		r.spare = queue{}
@@ -53,7 +50,10 @@ func (r *Ring) flush() {
 // suit one write into the open file. It returns how many it dealt with.
 func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
 	fileBytes := min(r.limit/leastFiles, maxFileBytes, cmp.Or(r.cfg.FileBytes, maxFileBytes))
-	for n = 1; n < len(requests) && int64(requests[n-1].record-start.record) < min(fileBytes, 2*flushBytes); {
+	if requests[0].afterGap {
+		r.breakOff()
+	}
+	for n = 1; n < len(requests) && !requests[n].afterGap && int64(requests[n-1].record-start.record) < min(fileBytes, 2*flushBytes); {
 		n++
 	}
 	end := requests[n-1]
