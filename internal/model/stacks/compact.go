@@ -90,7 +90,7 @@ func (m Meta) period() uint64 {
 // Compacted is a profile reduced to what the model needs.
 type Compacted struct {
 	Body []byte // for Table.Add; equal input gives equal bytes
-	// AsSent is the Body that it would have with its credentials, or nil if it had none. It must never be stored.
+	// AsSent is the Body that it would have with all its stacks and credentials, or nil if it lacks none. It must never be stored.
 	AsSent  []byte
 	Service string
 	End     int64 // in Unix nanoseconds, by the profile's own fields; 0 if it has no time
@@ -149,13 +149,15 @@ type record struct {
 	service, version string
 	body, draft      []byte
 	totalsOnly       bool
-	content          uint64 // if it is
+	// If it is, these are the Content and the entries of the whole profile.
+	content uint64
+	whole   []byte
 }
 
 func (r *record) begin(meta Meta) {
 	r.service = span.Shorten(meta.service(), span.MaxKeyBytes)
 	r.version = span.Shorten(meta.version(), span.MaxDimensionBytes)
-	r.body, r.totalsOnly, r.content = r.body[:0], meta.TotalsOnly, 0
+	r.body, r.totalsOnly, r.content, r.whole = r.body[:0], meta.TotalsOnly, 0, r.whole[:0]
 }
 
 // add adds the builder's stacks as one profile of a type, or a part of one.
@@ -164,10 +166,8 @@ func (r *record) add(typ string, part Part, b *builder) {
 		b.profiles = 0
 	}
 	key := Key{Type: typ, Part: part, Version: r.version}
-	if !r.totalsOnly || b.mayNeedPruning() {
-		r.draft, _ = b.appendDraft(r.draft[:0])
-	}
-	if r.totalsOnly {
+	if r.draft, _ = b.appendDraft(r.draft[:0]); r.totalsOnly {
+		r.whole = appendEntry(r.whole, key, b.nanos, r.draft)
 		if b.mayNeedPruning() { // the content is that of what is left
 			r.content += sumOf(key, r.draft)
 		} else {
@@ -180,11 +180,13 @@ func (r *record) add(typ string, part Part, b *builder) {
 
 func (r *record) finish(end int64) Compacted {
 	format, head := wholeFormat, codec.AppendBytes(r.draft[:0], r.service)
+	var asSent []byte
 	if r.totalsOnly {
+		asSent = wholeFormat.Join(head, r.whole)
 		format, head = bodyFormat, appendContent(head, r.content, true)
 	}
 	r.draft = head
-	return Compacted{Body: format.Join(head, r.body), Service: r.service, End: end}
+	return Compacted{Body: format.Join(head, r.body), AsSent: asSent, Service: r.service, End: end}
 }
 
 // ServiceOf returns the service of a Compacted's Body.

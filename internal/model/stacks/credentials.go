@@ -43,7 +43,7 @@ func (b *blanker) blank(text string) string {
 // compactBlanked reads a profile without its credentials. One that had any must keep the Fingerprint that earlier releases
 // gave it, or its resend would count twice. So it is read again as it was sent, and its body gets the Content of that.
 func compactBlanked(read func([]byte, Meta, *blanker) (Compacted, error), data []byte, meta Meta) (Compacted, error) {
-	b := blanker{asSent: meta.TotalsOnly} // whose body has no names
+	b := blanker{asSent: meta.TotalsOnly} // whose Body has no names
 	c, err := read(data, meta, &b)
 	if err != nil || !b.blanked {
 		return c, err

@@ -14,6 +14,9 @@ func requireSameButForStacks(t *testing.T, name string, compact func([]byte, Met
 		must(ServiceOf(totals.Body)) != "shop" || !HasVersion(totals.Body) || len(totals.Body) > 200 || !HasOnlyTotals(totals.Body) || HasOnlyTotals(whole.Body) {
 		t.Errorf("%s: the body of its totals differs, or has %d bytes", name, len(totals.Body))
 	}
+	if !bytes.Equal(totals.BodyAsSent(), whole.BodyAsSent()) { // L1204
+		t.Errorf("%s: its request would have another digest", name)
+	}
 	var nanos [2]uint64
 	for i, body := range [][]byte{whole.Body, totals.Body} {
 		table := NewTable(1 << 30)

@@ -75,7 +75,7 @@ type Profile struct {
 	// VersionLabels is the stacks.VersionLabels of the label that gave its version, or 0 if it has none or that is not known.
 	// It is not in Body, since the digest of a resend must stay what earlier releases made of it.
 	VersionLabels uint8
-	// AsSent is the Body with the credentials of its frames, if it had any. Digests cover that one. It is not stored.
+	// AsSent is the Body with all its stacks and credentials, if it lacks any. Digests cover that one. It is not stored.
 	AsSent []byte
 	// Was has the Service and the Body that c298602d gave it, if those differ. It is not stored.
 	Was *Profile
