@@ -12,7 +12,7 @@ import (
 const root = "../.."
 
 var (
-	bugID = regexp.MustCompile(`\b[A-Z]\d+\b\+?`)
+	bugID = regexp.MustCompile(`\b[A-Z]\d+\b\+*`)
 	// A call that marks a test, up to the end of its ids.
 	mark = regexp.MustCompile(`testenv\.Known\w+\([^"]*"[^"]*"`)
 	// A row of test/cases/table.txt that is expected to fail, up to its outcome.
