@@ -1,6 +1,6 @@
 # Y1036: `fit` refuses a Collector's file that also has profiles
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester of senders and profiles, on 0ab53f81.
 
@@ -14,4 +14,6 @@
 
 **Runs.** `fit_fails_on_profile_lines`: 2 of 2 runs, and once with the real file.
 
-**Tests.** `intake/fit_fails_on_profile_lines` is expected to fail.
+**Fix.** The dictionary is passed over with its profiles.
+
+**Tests.** The row "Collector, with other signals" in `internal/span/otlpfile/form_test.go` has such a line. The script is `intake/fit_fails_on_profile_lines`.

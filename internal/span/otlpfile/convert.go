@@ -108,7 +108,7 @@ func (c *converter) request() error {
 		case (key == "result" || key == "trace") && c.in.peek() == '{': // the wrappers of Jaeger and Tempo
 			known = true
 			return c.request()
-		case c.skipSignals && (key == "resourceMetrics" || key == "resourceLogs" || key == "resourceProfiles"):
+		case c.skipSignals && (key == "resourceMetrics" || key == "resourceLogs" || key == "resourceProfiles" || key == "dictionary"): // the last is that of profiles
 			known = true
 			_, err = c.in.raw()
 			return err

@@ -26,7 +26,8 @@ func TestTracesAsOtherProgramsSaveThem(t *testing.T) {
 		"Grafana":                       saved("batches", "instrumentationLibrarySpans", hexIDs),
 		"Jaeger v3":                     `{"result":` + plain + `}`,
 		"one protobuf request":          string(binaryForm),
-		"Collector, with other signals": `{"resourceMetrics":[{}]}` + "\n" + plain + "\n" + `{"resourceLogs":[{"traceId":""}]}`,
+		"Collector, with other signals": `{"resourceMetrics":[{}]}` + "\n" + plain + "\n" + `{"resourceLogs":[{"traceId":""}]}` + "\n" +
+			`{"resourceProfiles":[{}],"dictionary":{"linkTable":[{"spanId":"01"}]}}`, // Y1036
 		"Collector, protobuf":           framed(string(binaryForm)),
 		"Collector, zstd":               framed(packed(plain)),
 		"Collector, protobuf and zstd":  framed(packed(string(binaryForm))),
