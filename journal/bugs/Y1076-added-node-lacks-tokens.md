@@ -1,6 +1,6 @@
 # Y1076: a node that `init` adds has only one of its group's tokens, and refuses the other clients
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester of the operator's tools, on 0ab53f81.
 
@@ -12,4 +12,6 @@
 
 **Runs.** `added_node_lacks_tokens`, 3 of 3 runs.
 
-**Tests.** `upkeep/added_node_lacks_tokens` is expected to fail.
+**Fix.** A node that joins a group gets what that group's token files hold, by the same vote as any other setting. If they were emptied, so is its own. Only a group's first nodes get the token in `clients/`.
+
+**Tests.** `TestAnAddedNodeHasTheTokensOfItsGroup` in `internal/tools/cluster` failed before. The script is `upkeep/added_node_lacks_tokens`.

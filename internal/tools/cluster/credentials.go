@@ -51,10 +51,11 @@ func Write(dir string, nodes []config.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	installation, err := installationOf(dir)
+	have, err := existing(dir)
 	if err != nil {
 		return err
 	}
+	installation := installationOf(have)
 	homes := []string{s.clients()}
 	for _, n := range nodes {
 		n.Installation = cmp.Or(n.Installation, installation)
@@ -62,7 +63,7 @@ func Write(dir string, nodes []config.Node) (err error) {
 		if err := s.certify(written{n, home}); err != nil {
 			return err
 		}
-		if err := errors.Join(s.copyTokens(written{n, home}), writeSignInFiles(written{n, home})); err != nil {
+		if err := errors.Join(s.copyTokens(written{n, home}, have), writeSignInFiles(written{n, home})); err != nil {
 			return err
 		}
 		n.TLS.Serve = n.TLS.Serve || !config.Loopback(n.HTTP) // as loading makes it, so that the file says what the node does
@@ -74,14 +75,13 @@ func Write(dir string, nodes []config.Node) (err error) {
 	return s.ca.Withdraw(s.authority(), nil, homes...)
 }
 
-// installationOf returns the id that the nodes under dir have, or a new one if there are no nodes.
+// installationOf returns the id that some nodes have, or a new one if there are none.
 // Those of an earlier release have none, and the ones that join them then get none either.
-func installationOf(dir string) (string, error) {
-	have, err := existing(dir)
+func installationOf(have []written) string {
 	if len(have) == 0 {
-		return strings.ToLower(rand.Text()[:16]), err
+		return strings.ToLower(rand.Text()[:16])
 	}
-	return have[0].Installation, nil
+	return have[0].Installation
 }
 
 // Renew gives new certificates to the nodes and clients under dir, and changes
@@ -193,12 +193,21 @@ func (s issuer) certifyClients() (err error) {
 	return err
 }
 
-func (s issuer) copyTokens(n written) error {
-	token := "query.token"
+// copyTokens writes a node's token files. If its group has such files among some nodes, those may have been edited, and n has what
+// they hold. Otherwise it gets the tokens that clients find in their directory.
+func (s issuer) copyTokens(n written, have []written) error {
+	name := "query.token"
 	if n.Role == pki.Edge {
-		token = "ingest-" + n.Region + ".token"
+		name = "ingest-" + n.Region + ".token"
 	}
-	return errors.Join(s.copyToken(token, n.home, n.TokenFile), s.copyToken("monitor.token", n.home, n.MonitorTokenFile))
+	give := func(name, tokens string, file func(written) string) error {
+		if file(n) != "" && slices.ContainsFunc(have, func(old written) bool { return old.Region == n.Region && file(old) != "" }) {
+			return writeSecret(n.home, file(n), tokens)
+		}
+		return s.copyToken(name, n.home, file(n))
+	}
+	return errors.Join(give(name, n.Token, func(n written) string { return n.TokenFile }),
+		give("monitor.token", n.MonitorToken, func(n written) string { return n.MonitorTokenFile }))
 }
 
 // copyToken gives a node, in its file to, the token that clients find in their directory.
@@ -221,10 +230,16 @@ func (s issuer) copyToken(name, home, to string) error {
 // writeSignInFiles gives a center node the secrets that its group keeps in its nodes' directories.
 func writeSignInFiles(n written) (err error) {
 	for secret, file := range n.SignInFiles() {
-		if filepath.IsLocal(*file) {
-			path := filepath.Join(n.home, *file)
-			err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(*secret+"\n"), 0o600))
-		}
+		err = errors.Join(err, writeSecret(n.home, *file, *secret))
 	}
 	return err
+}
+
+// writeSecret writes a file that lies in a node's directory, and leaves any other to its owner.
+func writeSecret(home, file, secret string) error {
+	if !filepath.IsLocal(file) {
+		return nil
+	}
+	path := filepath.Join(home, file)
+	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(secret+"\n"), 0o600))
 }

@@ -78,7 +78,7 @@ func (l Local) prepare(ctx context.Context, claims *Claims) ([]Process, error) {
 			return nil, fmt.Errorf("%s of the cluster in %s is still running", list[i].Name, l.Dir)
 		}
 	}
-	if err := keepKeys(l.Dir, nodes); err != nil {
+	if err := keepProtections(l.Dir, nodes); err != nil {
 		return nil, err
 	}
 	return list, Write(l.Dir, nodes)
@@ -130,13 +130,16 @@ func (l Local) choosePorts(claims *Claims) (p ports, err error) {
 	return p, err
 }
 
-// keepKeys gives edges the dropped keys and dimensions of their files under dir, which are about to be written anew.
-func keepKeys(dir string, nodes []config.Node) error {
+// keepProtections gives nodes what their files under dir say of dropped keys, dimensions and who may come in.
+// Those files are about to be written anew. The paths of secrets are absolute once loaded, so the secrets stay as they are.
+func keepProtections(dir string, nodes []config.Node) error {
 	all, err := existing(dir)
 	for _, old := range all {
 		if i := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == old.Name }); i >= 0 {
 			n := &nodes[i]
 			n.DropKeys, n.Dimensions = union(n.DropKeys, old.DropKeys), union(n.Dimensions, old.Dimensions)
+			n.SignIn, n.ViewerTokenFile = old.SignIn, old.ViewerTokenFile
+			n.TokenFile, n.MonitorTokenFile = cmp.Or(old.TokenFile, n.TokenFile), cmp.Or(old.MonitorTokenFile, n.MonitorTokenFile)
 		}
 	}
 	return err

@@ -139,7 +139,7 @@ func (l Layout) Update(dir string, flags []string) (u Update, err error) {
 // edit sets some keys in the file of a node under dir. One that gains token files gets its tokens too.
 func (n written) edit(dir string, keys map[string]any) (err error) {
 	if keys["token_file"] != nil {
-		err = issuer{dir: dir}.copyTokens(n)
+		err = issuer{dir: dir}.copyTokens(n, nil)
 	}
 	for key, value := range keys {
 		if err == nil {
