@@ -22,5 +22,5 @@ So do calls that a block of ten minutes has and its hour's does not yet, in answ
 
 **Considered.** To note the answers' numbers as well would not do, since a center that asks again gets other numbers. To keep a change only if its later end came after the block would leave what a block had counted for a fragment without its parent, which is never taken back then.
 
-**Tests.** None is expected to fail: the tests' center cannot hold an answer or one block back while it makes another.
+**Tests.** `TestLateCallsAreJoinedAgainThoughOnlyOneOfTwoBlocksHasThem` is expected to fail.
 `TestLateCallsOfFoldedWindowsAreJoinedAgain` in `internal/center/ledger` wants the exact count after two losses. With the first fix, five of the six cases that it then had failed, and all six counted twice with the subtraction left out.

@@ -47,29 +47,27 @@ type lateBlock struct {
 	Joined  []byte
 }
 
-// findJoins notes which joins the blocks of the windows before a time may have.
-func (c *recovery) findJoins(r *Region, found namelessHistory, saved *checkpoint, folded time.Time) {
-	c.Joined = saved.Joined
-	c.Joins = clock.Later(saved.Joined.Add(-saved.region(r.Name, saved.Horizon).reach()), saved.Horizon.Recovered.Joins)
-	known := map[blockID]time.Time{}
+// findJoins notes which joins the blocks of the folded windows may have. r is the region as it will be once it has taken in the checkpoint.
+func (c *recovery) findJoins(r *Region, saved *checkpoint) {
+	c.Joined, c.Late = saved.Joined, nil
+	c.Joins = clock.Later(saved.Joined.Add(-r.reach()), saved.Horizon.Recovered.Joins)
 	note := func(b *Block) {
-		if b.Details || b.end().After(folded) {
-			return
-		}
-		if known[b.id()] = clock.Later(known[b.id()], b.Through); b.Joined == nil {
+		switch {
+		case b.Details || b.end().After(r.Horizon.Folded):
+		case b.Joined == nil:
 			c.Joins = clock.Later(c.Joins, b.Through)
-		} else {
+		default:
 			c.Late = append(c.Late, lateBlock{Period{b.Start, b.end()}, b.Through, b.Joined})
 		}
 	}
-	for _, b := range found.blocks {
+	for b := range r.blocks.all {
 		note(b)
 	}
-	for b := range r.blocks.all { // a recovery that was cut short has named some
-		note(b)
-	}
+	// A block that the checkpoint lists may be missing. If its time shows as lost, it is taken back should it turn up, with joins
+	// that are unknown now. If other blocks answer for its time, as when it was left to its parent since, it never counts again.
 	for id, through := range saved.blocks() {
-		if b := id.block(); known[id].Before(through) { // it may yet turn up
+		b := id.block()
+		if taken := r.blocks.find(id); (taken == nil || taken.Through.Before(through) || r.standsIn(taken)) && r.awaits(b) {
 			b.Through = through
 			note(b)
 		}

@@ -2,16 +2,22 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/mark"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/span"
 	"tracefold/internal/testenv"
 )
@@ -60,26 +66,14 @@ func TestLateCallsOfFoldedWindowsAreJoinedAgain(t *testing.T) {
 					}
 					time.Sleep(5 * time.Minute)
 				}
-				calls := func() (joined uint64, marked bool) {
-					answer, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{Service: "b", From: at(0), To: at(60)}, Table: sums.Callers, By: query.ByName})
-					must(t, err)
-					for _, s := range answer.Series {
-						if s.Name == "a" {
-							joined += s.Points[0].Count
-						} else if s.Points[0].Count > 0 {
-							t.Errorf("%d calls are from %s", s.Points[0].Count, s.Name)
-						}
-					}
-					return joined, slices.ContainsFunc(answer.Incomplete, func(m mark.Mark) bool { return m.Reason.Code == mark.JoinsLost })
-				}
 				deliver(0, 181)
 				deliver(181, 184)
 				deliver(184, 186)
-				if joined, marked := calls(); joined != 1 || marked || !c.Ledger.Cached().Region("r1").Horizon.Saved.Equal(start(60)) {
+				if joined, marked := c.callsFromA(); joined != 1 || marked || !c.Ledger.Cached().Region("r1").Horizon.Saved.Equal(start(60)) {
 					t.Fatalf("at first %d calls are joined, marked: %v, with %+v", joined, marked, c.Ledger.Cached().Region("r1").Horizon)
 				}
 				expect := func(when string, unmarked bool) {
-					if joined, marked := calls(); unmarked && marked || joined != 1 {
+					if joined, marked := c.callsFromA(); unmarked && marked || joined != 1 {
 						t.Fatalf("%s, %d calls are joined, marked: %v", when, joined, marked)
 					}
 				}
@@ -101,4 +95,96 @@ func TestLateCallsOfFoldedWindowsAreJoinedAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// L1260: the checkpoint lists blocks of ten minutes, which are then left to their hour. A recovery misses them, but must not wait for their joins.
+func TestLateCallsAreJoinedAgainThoughBlocksWereThinnedSinceTheCheckpoint(t *testing.T) {
+	var byWindow atomic.Int64
+	cfg := ledger.Config{RecordBytes: 1 << 10, Limits: func(context.Context) (ledger.Limits, error) {
+		return ledger.Limits{RetainSteps: [...]time.Duration{time.Duration(byWindow.Load()), 0, 0}}, nil
+	}}
+	run(t, cfg, func(t *testing.T, c center) {
+		time.Sleep(time.Until(at(200)))
+		c.Deliver("r1", c.window(0))
+		time.Sleep(time.Minute)
+		// One delivery has all the rest, so the blocks get both spans, and none of their joins.
+		c.Deliver("r2", halfOfACall(t, 178, span.KindClient))
+		c.Deliver("r1", halfOfACall(t, 180, span.KindServer))
+		c.Deliver("r2", c.window(180))
+		time.Sleep(5 * time.Minute)
+		before := c.Ledger.Cached().Region("r1")
+		byWindow.Store(int64(time.Hour))
+		time.Sleep(time.Minute)
+		after := c.Ledger.Cached().Region("r1")
+		if before.Horizon.Checkpoint.Name == "" || after.Horizon.Checkpoint != before.Horizon.Checkpoint || len(before.CoarseRuns(at(0), at(60))) > 0 || len(after.CoarseRuns(at(0), at(60))) == 0 {
+			t.Fatalf("the blocks were not thinned after the checkpoint: %+v, then %+v", before.Horizon, after.Horizon)
+		}
+		c = c.anew(c.Disk.Clone(), cfg)
+		c.deliverIdle(181, 183)
+		if joined, _ := c.callsFromA(); joined != 1 {
+			t.Errorf("%d calls are joined", joined)
+		}
+	})
+}
+
+// anew replaces c with a center that has only a disk, and to which the regions go on delivering.
+func (c center) anew(disk *vfs.Mem, cfg ledger.Config) center {
+	c.Stop()
+	return center{c.Anew(disk, cfg), disk, c.t}
+}
+
+// deliverIdle has both regions deliver some empty windows, and lets the center finish with them.
+func (c center) deliverIdle(from, to int) {
+	for minute := from; minute < to; minute++ {
+		c.Deliver("r1", c.window(minute))
+		c.Deliver("r2", c.window(minute))
+	}
+	time.Sleep(5 * time.Minute)
+}
+
+// callsFromA returns how many calls b has from a in the first hour, and whether that is marked. It must have no other caller.
+func (c center) callsFromA() (joined uint64, marked bool) {
+	answer, err := c.Sums(c.t.Context(), query.SumsQuery{Filter: query.Filter{Service: "b", From: at(0), To: at(60)}, Table: sums.Callers, By: query.ByName})
+	must(c.t, err)
+	for _, s := range answer.Series {
+		if s.Name == "a" {
+			joined += s.Points[0].Count
+		} else if s.Points[0].Count > 0 {
+			c.t.Errorf("%d calls are from %s", s.Points[0].Count, s.Name)
+		}
+	}
+	return joined, slices.ContainsFunc(answer.Incomplete, func(m mark.Mark) bool { return m.Reason.Code == mark.JoinsLost })
+}
+
+// The center stops when the block of ten minutes has been made again with a late call's join, and the hour's has not.
+func TestLateCallsAreJoinedAgainThoughOnlyOneOfTwoBlocksHasThem(t *testing.T) {
+	testenv.KnownBug(t, "L510", "0 calls are joined")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cfg, disk, etcd := ledger.Config{RecordBytes: 1 << 10, Limits: fewRecords.Limits}, vfs.NewMem(), coord.NewMem(1)
+		c := center{querytest.OnEtcd(t, disk, etcd, cfg), disk, t}
+		time.Sleep(time.Until(at(200)))
+		c.deliverIdle(0, 1)
+		c.Deliver("r2", halfOfACall(t, 178, span.KindClient))
+		c.Deliver("r1", halfOfACall(t, 180, span.KindServer))
+		c.Deliver("r2", c.window(180))
+		time.Sleep(5 * time.Minute)
+		var left atomic.Pointer[vfs.Mem]
+		etcd.SetFaultByKeys(func(_ string, keys []string, applied bool) error {
+			if applied && slices.ContainsFunc(keys, func(key string) bool { return strings.HasSuffix(key, fmt.Sprint("r1/block/false-0-", at(0).Unix())) }) {
+				left.CompareAndSwap(nil, disk.Clone())
+			}
+			return nil
+		})
+		c.Deliver("r2", c.window(190))
+		c.Deliver("r1", c.window(190))
+		if time.Sleep(5 * time.Minute); left.Load() == nil {
+			t.Fatal("the block was not made again")
+		}
+		c = c.anew(left.Load(), cfg)
+		c.deliverIdle(191, 193)
+		if joined, _ := c.callsFromA(); joined != 1 {
+			t.Errorf("%d calls are joined", joined)
+		}
+	})
 }

@@ -150,7 +150,8 @@ func (l *Ledger) recoverTo(ctx context.Context, r *Region, found namelessHistory
 			h.Recovered.Models = clock.Later(h.Recovered.Models, b.Through)
 		}
 	}
-	h.Recovered.findJoins(r, found, saved, h.Folded)
+	next, _ := found.restore(r, saved, h)
+	h.Recovered.findJoins(next, saved)
 	if done, err := l.edit(ctx, r, &change{region: r.Name}, h, r.sameHead()); !done {
 		return err
 	}
@@ -163,11 +164,8 @@ func (l *Ledger) recoverTo(ctx context.Context, r *Region, found namelessHistory
 	if h.Saved, h.Deleted = saved.Horizon.Saved, clock.Later(h.Deleted, saved.Horizon.Deleted); r.Epoch == 0 {
 		h.ModelsSoon = saved.Horizon.ModelsSoon
 	}
-	next := saved.region(r.Name, h)
-	changes, lost := found.restoreBlocks(r, next, saved.blocks())
-	lost[pastNoDetails] = append(lost[pastNoDetails], r.pastRuns(pastNoDetails, time.Time{}, r.Next)...)
-	next = next.with(lost, nil)
-	changes = append(changes, r.replacePast(next, saved.Horizon.Deleted)...)
+	next, changes := found.restore(r, saved, h)
+	h.Recovered.findJoins(next, saved)
 	if done, err := coord.Split(ctx, l.cluster, []coord.Cond{r.sameHead()}, changes); !done {
 		return err
 	}
@@ -193,6 +191,15 @@ func (l *Ledger) recoverTo(ctx context.Context, r *Region, found namelessHistory
 			return err
 		}
 	}
+}
+
+// restore returns the region with the blocks and the marks that a checkpoint leaves it, and the changes that give r the same.
+func (h namelessHistory) restore(r *Region, saved *checkpoint, horizon Horizon) (*Region, [][]coord.Op) {
+	next := saved.region(r.Name, horizon)
+	changes, lost := h.restoreBlocks(r, next, saved.blocks())
+	lost[pastNoDetails] = append(lost[pastNoDetails], r.pastRuns(pastNoDetails, time.Time{}, r.Next)...)
+	next = next.with(lost, nil)
+	return next, append(changes, r.replacePast(next, saved.Horizon.Deleted)...)
 }
 
 // region returns the region as the checkpoint has it, with some horizon and without any block or record.
