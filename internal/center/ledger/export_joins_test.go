@@ -19,3 +19,6 @@ func (l *Ledger) AwaitJoins(ctx context.Context) error {
 
 // JoinsDue reports whether any region has a step of its joins to take.
 func (v *View) JoinsDue() bool { return slices.ContainsFunc(v.Regions, v.dueJoin) }
+
+// KeepInterval is the longest that an owner's job rests. In virtual time, each job has taken a step by then.
+const KeepInterval = keepInterval

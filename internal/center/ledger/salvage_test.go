@@ -50,19 +50,34 @@ func TestTheLedgerIsRebuiltFromItsFiles(t *testing.T) {
 	})
 }
 
+// The file of an expired model stays for as long as joins may need it. A recovery that finds it takes it for a model, until expiry has run again.
 func TestSumsThatOutlivedTheirModelsAreRecovered(t *testing.T) {
 	cfg := querytest.Within(ledger.Limits{RetainModels: 2 * time.Minute})
-	run(t, cfg, func(t *testing.T, c center) {
-		parcels := c.chain(0, "a", c.window(0, 0, 0), c.window(1, 1), c.window(2, 2), c.window(3, 3), c.window(4, 4))
-		c.send(parcels[:4]...)
-		time.Sleep(time.Hour)
-		c = c.withoutEtcd(cfg)
-		c.send(parcels[4])
-		c.expect("2 1 1 1 1")
-		if w := c.windows(0, 1)[0]; !w.SumsOnly {
-			t.Errorf("%+v", w)
-		}
-	})
+	for name, idle := range map[string]int{"kept for joins": 0, "deleted": 20} {
+		t.Run(name, func(t *testing.T) {
+			run(t, cfg, func(t *testing.T, c center) {
+				windows := []spool.Window{c.window(0, 0, 0), c.window(1, 1), c.window(2, 2), c.window(3, 3), c.window(4, 4)}
+				parcels := c.chain(0, "a", append(windows, c.idle(5, 5+idle)...)...)
+				last := len(parcels) - 1
+				c.send(parcels[:last]...)
+				time.Sleep(time.Hour)
+				first := c.Ledger.Cached().Region("r1").Records[0]
+				kept := first.Retained.Name != ""
+				if first.Model.Name != "" || kept != (idle == 0) {
+					t.Fatalf("before the loss, the first record is %+v", first)
+				}
+				c = c.withoutEtcd(cfg)
+				c.send(parcels[last])
+				c.expect("2 1 1 1 1")
+				if kept {
+					time.Sleep(ledger.KeepInterval)
+				}
+				if w := c.windows(0, 1)[0]; !w.SumsOnly {
+					t.Errorf("%+v", w)
+				}
+			})
+		})
+	}
 }
 
 // A delivery that was never confirmed will come again, so its files must not make a gap of what they lack.
