@@ -9,6 +9,8 @@ The next window dropped the second copy as a duplicate, and its record then seem
 
 **Fix.** Such a record is `vague`. If its model is withdrawn, the shards read all of that partition's grace again, and the later window's fingerprints decide.
 
+That fix caused [L1005](L1005-resend-in-a-grace-counts-others-twice.md). Since then the window takes both copies, and its record is not vague.
+
 **An option that lost.** The tie could count as "taken". But a label does not hash all of a run, so a replay could then pass over a different run.
 
 **Tests.** That seed. With the fix, 64 seeds pass.

@@ -62,7 +62,8 @@ type ConsumedBy struct {
 	Partitions record.PartitionSet `json:"partitions"`
 	Unread     []ByteRange         `json:"unread,omitempty"` // it says nothing of these
 	Choice     Choice              `json:"choice"`           // among Consumed.Partly
-	// Vague means that the tenure may have taken more than it says, so that only its fingerprints can tell.
+	// Vague means that the tenure may have taken more than it says, so that only its fingerprints can tell. It has then taken
+	// some of Unread. Releases up to 0ab53f81 also set it if the Choice was not exact.
 	Vague bool `json:"vague,omitempty"`
 }
 

@@ -316,8 +316,13 @@ func (a *assembler) open() {
 	for _, q := range early {
 		a.sort(q)
 	}
+	a.passProfiles(func(p heldProfile) bool { return !a.forLater(p.since, p.end) })
+}
+
+// passProfiles passes on some of the profiles that are held.
+func (a *assembler) passProfiles(due func(heldProfile) bool) {
 	a.profiles = slices.DeleteFunc(a.profiles, func(p heldProfile) bool {
-		if a.forLater(p.since, p.end) {
+		if !due(p) {
 			return false
 		}
 		a.profileBytes -= len(p.body)

@@ -11,7 +11,7 @@ import (
 )
 
 // A replay reads cuts of which earlier commits have counted a part. So a shard tells each commit exactly what
-// the window took from the log, and a replay leaves that out. See cut.Consumed.
+// the window took from the log, and a replay leaves that out. See position.Consumed.
 
 const (
 	// mostChoiceBytes is the room in one commit for the choices of all tenures, and spareChoiceBytes what each may take beyond its share.
@@ -25,14 +25,14 @@ type unread struct {
 	seq uint64
 }
 
-// consumedBy returns the tenure's part of the open window's record, once the assembler has finished that window.
-func (w *worker) consumedBy() position.ConsumedBy {
-	choice, vague := w.assembler.takeChoice()
-	by := position.ConsumedBy{Partitions: w.assignment.Partitions, Choice: choice, Vague: w.vague || vague}
-	if size := by.Choice.Bytes(); size > int(mostChoiceBytes*w.assignment.Share())+spareChoiceBytes {
-		slog.Warn("Only the fingerprints will say which spans of the grace period a window took", "tenure", w.assignment.ID, "bytes", size)
-		by.Choice, by.Vague = position.Choice{}, true
-	}
+// choiceRoom returns how many bytes the tenure's choice may take.
+func (w *worker) choiceRoom() int {
+	return int(mostChoiceBytes*w.assignment.Share()) + spareChoiceBytes
+}
+
+// consumedBy returns the tenure's part of the open window's record.
+func (w *worker) consumedBy(choice position.Choice) position.ConsumedBy {
+	by := position.ConsumedBy{Partitions: w.assignment.Partitions, Choice: choice, Vague: w.vague}
 	for _, u := range w.unread {
 		by.Unread = append(by.Unread, u.ByteRange)
 	}
@@ -93,9 +93,9 @@ func (a *assembler) dropsResend(hash uint64) bool {
 	return resent
 }
 
-// labels collects those of runs and profiles for a cut.Choice.
+// labels collects those of runs and profiles for a position.Choice.
 type labels struct {
-	traces [2][]uint64 // by cut.SideOf
+	traces [2][]uint64 // by position.SideOf
 	own    []uint64
 }
 
@@ -106,6 +106,14 @@ func (s *labels) add(l record.Label, windowEnd int64) {
 	}
 	s.own = append(s.own, l.Own)
 }
+
+// has needs s.own to be sorted.
+func (s *labels) has(l record.Label) bool {
+	_, found := slices.BinarySearch(s.own, l.Own)
+	return found
+}
+
+func (p *heldProfile) label() record.Label { return record.ProfileLabel(p.identity, p.sent) }
 
 // eachLabel passes on the label of each run of a trace.
 func (p *pending) eachLabel(t *loadedTrace, fn func(record.Label)) {
@@ -126,23 +134,55 @@ func (a *assembler) noteTaken(t *loadedTrace) {
 // noteTakenProfile is likewise for profiles.
 func (a *assembler) noteTakenProfile(p heldProfile) {
 	if end := a.schedule.End(a.window); a.now >= end {
-		a.taken.add(record.ProfileLabel(p.identity, p.sent), end)
+		a.taken.add(p.label(), end)
 	}
 }
 
 // takeChoice returns which of the data that arrived after the open window's end went into that window, and which is still
-// pending. Call it after finish.
+// pending. Call it after finish, and before the window's fingerprints are sealed.
 //
-// A run that was sent twice has one label for both copies. If the window took one and the other is pending, the choice has
-// neither. It then says less than the window took, and is vague.
-func (a *assembler) takeChoice() (c position.Choice, vague bool) {
-	end, taken, p := a.schedule.End(a.window), a.taken, a.pending
-	if a.taken = (labels{}); len(taken.own) == 0 {
-		return c, false
+// A restored region may have only the choice to go by, so it is always exact. Where no choice of room bytes can say what the
+// window took, the window takes more. Like shed, that keeps the counts exact and may cut a tree.
+func (a *assembler) takeChoice(room int) position.Choice {
+	c, ties := a.choice()
+	if len(ties.slots)+len(ties.profiles) > 0 {
+		a.pass(ties.slots, false)
+		a.passProfiles(func(p heldProfile) bool { return ties.profiles[p.label().Own] })
+		c, _ = a.choice()
 	}
+	if size := c.Bytes(); size > room {
+		slog.Warn("A window takes all the spans of its grace period, as a list of those that it left would be too large", "bytes", size)
+		for _, q := range slices.Concat(a.early, a.active) {
+			a.pass(a.waiting(q), false)
+		}
+		a.passProfiles(func(heldProfile) bool { return true })
+		c, _ = a.choice()
+	}
+	a.taken = labels{}
+	return c
+}
+
+// ties is the pending data that has the label of something that the open window took, as the second copy of a resent run does.
+// A choice cannot tell the two apart. Nor may the second pass for taken, since it can have other spans too.
+type ties struct {
+	slots    []int32
+	profiles map[uint64]bool // by Label.Own
+}
+
+// choice returns the open window's as things stand. It is exact unless there are ties.
+func (a *assembler) choice() (c position.Choice, tied ties) {
+	end, taken, p := a.schedule.End(a.window), &a.taken, a.pending
+	if len(taken.own) == 0 {
+		return c, tied
+	}
+	slices.Sort(taken.own)
 	var left labels
+	tied.profiles = map[uint64]bool{}
 	for _, held := range a.profiles {
-		left.add(record.ProfileLabel(held.identity, held.sent), end)
+		l := held.label()
+		if left.add(l, end); taken.has(l) {
+			tied.profiles[l.Own] = true
+		}
 	}
 	eachSide := func(fn func(slot, side int, trace uint64)) {
 		for slot := range p.traces {
@@ -156,7 +196,7 @@ func (a *assembler) takeChoice() (c position.Choice, vague bool) {
 	}
 	eachSide(func(_, side int, trace uint64) { left.traces[side] = append(left.traces[side], trace) })
 	for side := range c.Left {
-		c.Left[side] = dedup.NewCascade(left.traces[side], taken.traces[side])
+		c.Left[side] = dedup.NewCascade(left.traces[side], slices.Clone(taken.traces[side]))
 	}
 	var divided []int32 // the window has some of their runs
 	eachSide(func(slot, side int, trace uint64) {
@@ -168,13 +208,16 @@ func (a *assembler) takeChoice() (c position.Choice, vague bool) {
 		var loaded []loadedTrace
 		loaded, divided = p.load(divided)
 		for i := range loaded {
-			p.eachLabel(&loaded[i], func(l record.Label) { left.own = append(left.own, l.Own) })
+			p.eachLabel(&loaded[i], func(l record.Label) {
+				if left.own = append(left.own, l.Own); taken.has(l) {
+					tied.slots = append(tied.slots, loaded[i].slot)
+				}
+			})
 		}
 	}
-	slices.Sort(left.own)
-	vague = slices.ContainsFunc(taken.own, func(own uint64) bool { _, both := slices.BinarySearch(left.own, own); return both })
-	c.Taken = dedup.NewCascade(taken.own, left.own)
-	return c, vague
+	slices.Sort(tied.slots)
+	c.Taken, tied.slots = dedup.NewCascade(slices.Clone(taken.own), left.own), slices.Compact(tied.slots)
+	return c, tied
 }
 
 // consumedOf returns the records that say what commits have taken of some ranges, with the Progress of release 1672ed94 if the region took one over.

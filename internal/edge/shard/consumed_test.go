@@ -22,8 +22,11 @@ func (s sent) label() record.Label {
 }
 
 // Traces straddle the window's end, come late, have bad clocks, get more spans after they were passed on, or go early for lack of memory.
+// With little room for the choice, the window must take all of them.
 func TestAChoiceSaysExactlyWhatAWindowTook(t *testing.T) {
-	for _, budget := range []int{1 << 30, 150_000, 40_000} {
+	const little = 16
+	for _, c := range []struct{ budget, room int }{{1 << 30, mostChoiceBytes}, {150_000, mostChoiceBytes}, {40_000, mostChoiceBytes}, {1 << 30, little}, {40_000, little}} {
+		budget := c.budget
 		r, random := newRig(t), rand.New(rand.NewPCG(1, uint64(budget)))
 		r.a.budget = budget
 		var inGrace []sent
@@ -43,7 +46,7 @@ func TestAChoiceSaysExactlyWhatAWindowTook(t *testing.T) {
 			}
 		}
 		r.a.finish()
-		choice, _ := r.a.takeChoice()
+		choice := r.a.takeChoice(c.room)
 		end, taken := epoch+60*second, 0
 		for _, s := range inGrace {
 			passed := slices.ContainsFunc(r.spans, func(p span.Skeleton) bool { return p.ID == s.id })
@@ -54,8 +57,8 @@ func TestAChoiceSaysExactlyWhatAWindowTook(t *testing.T) {
 				taken++
 			}
 		}
-		if taken == 0 || taken == len(inGrace) {
-			t.Errorf("budget %d: the window took %d of %d", budget, taken, len(inGrace))
+		if taken == 0 || (taken == len(inGrace)) != (c.room == little) || choice.Bytes() > c.room {
+			t.Errorf("%+v: the window took %d of %d, and says so in %d bytes", c, taken, len(inGrace), choice.Bytes())
 		}
 		for identity, ends := range profiles {
 			if choice.Has(record.ProfileLabel(identity, epoch+ends*second), end) != slices.Contains(r.passed, fmt.Sprintf("w0:p%d@%d", identity, ends)) {
@@ -63,6 +66,28 @@ func TestAChoiceSaysExactlyWhatAWindowTook(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The second copies come after the window's deadline, and the run's has a further span. Trace 2 and profile 2 are for the next window.
+func TestAWindowTakesBothCopiesOfWhatWasResentInItsGrace(t *testing.T) {
+	r, resent, later := newRig(t), sent{1, 1, 0, 59}, sent{2, 1, 0, 70}
+	r.at(61, resent)
+	r.addProfile(1, epoch+59*second, []byte("p1"))
+	r.at(75, resent, sent{1, 2, 1, 60}, later)
+	r.addProfile(1, epoch+59*second, []byte("p1"))
+	r.addProfile(2, epoch+70*second, []byte("p2"))
+	r.a.finish()
+	choice, end := r.a.takeChoice(mostChoiceBytes), epoch+60*second
+	r.want("w0:p1@59", "w0:t1:1", "w0:t1:1")
+	got := [...]bool{
+		choice.Has(resent.label(), end), choice.Has(record.ProfileLabel(1, epoch+59*second), end),
+		choice.Has(later.label(), end), choice.Has(record.ProfileLabel(2, epoch+70*second), end),
+	}
+	if got != [...]bool{true, true, false, false} {
+		t.Errorf("the choice has the resent run and profile, and the later ones: %v", got)
+	}
+	r.at(100)
+	r.want("w1:p2@70", "w1:t2:1")
 }
 
 // One tenure could not read part of a segment, so all read it again. Only that tenure's partitions are left to count there.

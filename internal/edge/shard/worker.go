@@ -351,7 +351,9 @@ func (w *worker) resume(ctx context.Context, file *position.Deferred) {
 
 func (w *worker) seal() {
 	a := &w.assembler
-	if a.finish(); a.index.Lost() != nil {
+	a.finish()
+	choice := a.takeChoice(w.choiceRoom())
+	if a.index.Lost() != nil {
 		return
 	}
 	w.asking = 0
@@ -375,7 +377,7 @@ func (w *worker) seal() {
 		s.deferred, s.result.Deferred = file, &position.Deferred{Partitions: w.assignment.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits, Writers: writers}
 	}
 	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
-	s.result.Consumed, s.result.Took, s.result.Dropped = w.consumedBy(), a.takeTook(left), a.dropped
+	s.result.Consumed, s.result.Took, s.result.Dropped = w.consumedBy(choice), a.takeTook(left), a.dropped
 	a.dropped, w.vague = false, false
 	w.fit.seal(func(chunks [][]*chunk, load []int) {
 		s.chunks, s.load = chunks, load
