@@ -173,13 +173,28 @@ func (e *Edge) OnStored(req intake.Request, b *record.Batch) { e.real.OnStored(r
 
 // store takes a batch that came at some time. It tells framed the batch's size, before it waits for the disks.
 func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, framed func(size int)) error {
+	if err := e.storeBeginning(ctx, came); err != nil {
+		return err
+	}
+	return e.appendFrame(ctx, came, b, e.arrival, framed)
+}
+
+// arrival returns the record.Batch.Arrived of what is stored now.
+func (e *Edge) arrival() int64 {
+	now := e.view.Current().Now()
+	if e.availability.MayHaveSlept() {
+		return 0
+	}
+	return now
+}
+
+// appendFrame is like store, and takes the batch's time of arrival from arrived.
+func (e *Edge) appendFrame(ctx context.Context, came time.Time, b *record.Batch, arrived func() int64, framed func(size int)) error {
 	err := e.segments.Append(ctx, func(dst []byte, fresh bool) []byte {
 		if e.pauses.stale(came) { // asked for each segment that is tried, as the node may be paused in between
 			return nil
 		}
-		if b.Arrived = e.view.Current().Now(); e.availability.MayHaveSlept() {
-			b.Arrived = 0
-		}
+		b.Arrived = arrived()
 		out := e.encoder.Append(dst, b, fresh)
 		framed(len(out) - len(dst))
 		return out

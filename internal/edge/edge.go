@@ -64,6 +64,7 @@ type Edge struct {
 	stall        stall
 	meter        loadMeter
 	spared       sparedNode
+	begun        atomic.Bool // see storeBeginning
 }
 
 // New returns a node that answers its peers, and does the rest once it is Run.
