@@ -1,18 +1,17 @@
-# L1006: a restored region loses spans that are on its disks, if the center keeps under ten minutes of sums
+# L1006: a restored region lost spans if the center kept under ten minutes of sums
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
-**Found by** a model-run tester of the core, who recorded clients under faults, on 0ab53f81.
+**Found by** a model-run tester of the core.
 
-**How bad.** A loss, in marked windows. It takes a restore of the region, and a center with a short history. By center.md, an 8 GiB disk holds 7 minutes of twelve full regions. Release 1672ed94 lost the same spans in one trial.
+**How it showed.** The center kept 70 s. A region was copied in a grace, committed that window, and was put back. A service whose clock was 35 s fast then had 75 of its 200 spans in one window, which was marked.
 
-**How it showed.** The center keeps 70 s. The region is copied in a grace, commits that window, and is put back. A service whose clock is 35 s fast then has 75 of its 200 spans in one window. All 200 were acknowledged before the copy. With the usual retention all count.
+**Cause.** [Coverage](../counted-bytes.md) can judge only data that came after every expired model was sealed. The center does not know a region's grace, so it put that time ten minutes after the last expired window.
+With a shorter history that was always in the future. So the center guessed by writers, and let the new model take the place of early spans that it did not have.
 
-**Promise.** L30 says that only models whose segments have gone are left. By recovery.md the center guesses only for data that arrived before an expired model was applied, and this data came a minute later.
+**Fix.** A region seals its windows in order. So all expired windows were sealed by the time that the oldest kept one was applied, and the center takes that time if it is earlier. No format changed.
 
-**Cause, by reading.** `coveredSince` in `internal/center/ledger/verdicts.go` adds `span.MaxEarly` to the horizon. With under ten minutes of history that time is always in the future, so no model is ever `comparable`.
-The center then guesses by writers, and lets the new model take the place of the old ones' early spans. But the new model does not have those spans.
+**What it assumes.** As for folded records, the center's clock is not behind the region's by over a window. And no expired model is of another history whose grace was longer by over a window.
+Otherwise early spans of an expired model could count twice, in marked windows, if a backup still has their segments.
 
-**Runs.** `short_history_loses_restored_spans`. It showed in 4 of 4 runs, and in 1 of 3 without the late spans.
-
-**Tests.** `core/short_history_loses_restored_spans` is expected to fail.
+**Tests.** `TestCoverageDecidesThoughTheHistoryIsShort` in `internal/center/ledger` counted one call of two before the fix. `core/short_history_loses_restored_spans` has the steps on real processes.
