@@ -20,6 +20,8 @@ Those two bounds had been chosen after 6,000 and 14,000 failed, which hid a faul
 steps of the ladder left. The planner's margin was a tenth, and its estimate of so small a model is off by more. Of sixteen bounds from 6,000 to 28,000, three were passed, by 2% to 10%.
 With 1,000 bytes more of margin all sixteen held. The test has the original bounds again, and those that failed.
 
+The share has since been limited to the times when the center takes no models; see [K1173](bugs/K1173-backlog-loses-its-joins.md).
+
 ## What still gives way
 
 The planner's last step folds operation names. We do not take it for the spool: promise 1 comes before promise 4. So a bound too small for the counts alone is passed.

@@ -59,6 +59,7 @@ type Edge struct {
 	refusals     refusals
 	availability *leader.AvailabilityLog
 	keptUptime   atomic.Pointer[keptUptime]
+	confirmedAt  atomic.Pointer[time.Time] // when the center last took a model
 	tail         tail
 	paths        *leader.Paths
 	stall        stall
@@ -149,6 +150,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	run(e.live.Run)
 	run(e.keepUptime)
 	run(e.watchSparing)
+	run(e.watchConfirmations)
 	g.Go(func() error {
 		snap, err := e.view.Await(ctx, func(*position.Snapshot) bool { return true })
 		if err != nil {

@@ -1,10 +1,14 @@
 package edge
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"tracefold/internal/base/clock"
+	"tracefold/internal/edge/position"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/store"
@@ -12,7 +16,8 @@ import (
 
 // Three things keep the spool within its bound. Intake pushes back while the room left
 // would not hold the open windows, going by the last ones. And should they turn out
-// larger, each is coarsened to its share of that room. If even its exact counts do not fit, the leader puts off its commit.
+// larger while the center takes no models, each is coarsened to its share of that room. If a model still does not fit,
+// the leader puts off its commit.
 
 // spoolLimit is the bound on one copy of the region's spool.
 func (e *Edge) spoolLimit() int64 {
@@ -90,12 +95,34 @@ func (e *Edge) spoolFull() string {
 	return fmt.Sprintf("the spool is full (its bound is %s), as the center has not taken the models", humanize.IBytes(uint64(e.spoolLimit())))
 }
 
-// modelBudget is what the link allows the next model, and its share of the spool.
+// modelBudget is what the link and the spool allow the next model.
+//
+// During a cut, the open windows must share the room that is left. While the center takes models, each one's room
+// comes free again, so a large model, such as the senders' backlog after a cut, may have the whole bound and wait for it.
 func (e *Edge) modelBudget() model.Budget {
-	used, _ := e.spool.Usage()
+	room := e.spoolLimit()
+	if used, windows := e.spool.Usage(); windows > 0 && !e.centerTakesModels() {
+		room = (room - used) / e.unsealed()
+	}
 	budget := e.budget.link
-	budget.Room = min(max((e.spoolLimit()-used)/e.unsealed()-spool.EntryCost, 1), store.MaxLabelled)
+	budget.Room = min(max(room-spool.EntryCost, 1), store.MaxLabelled)
 	return budget
+}
+
+// centerTakesModels reports whether the center has confirmed a model within the last window.
+func (e *Edge) centerTakesModels() bool {
+	at := e.confirmedAt.Load()
+	return at != nil && time.Since(*at) < e.schedule.Window
+}
+
+// watchConfirmations keeps confirmedAt. The shipper may be another node, so this one sees only that entries leave the spool.
+func (e *Edge) watchConfirmations(ctx context.Context) {
+	for last := e.spool.Confirmed(); clock.Sleep(ctx, position.Every); {
+		if now := e.spool.Confirmed(); !now.Equal(last) {
+			last = now
+			e.confirmedAt.Store(new(time.Now()))
+		}
+	}
 }
 
 // reserveRoom is what the reserves of keys may take before the shipper passes them on.
