@@ -47,7 +47,7 @@ func BenchmarkRecord(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		e, err := expect(records, "r1", length, 20)
+		e, err := expect(records, nil, "r1", length, 20)
 		if err != nil {
 			b.Fatal(err)
 		}

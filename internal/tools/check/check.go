@@ -25,6 +25,9 @@ type Config struct {
 	Regions []string // if not empty, other regions are left out
 	// OtherSenders means that services which the records never mention are somebody else's.
 	OtherSenders bool
+	// ViaCollectors names those Records whose load was sent to Collectors. A Collector answers from its own queue,
+	// so only the other records tell when a region took nothing.
+	ViaCollectors []string
 
 	Window time.Duration // by default, what the center's list of windows shows
 	Grace  time.Duration // 20 s by default
@@ -104,7 +107,7 @@ func (c *checker) run(ctx context.Context, records map[string][]string) error {
 		return err
 	}
 	c.Progress("reading the records of " + c.region)
-	if c.want, err = expect(records, c.region, length, int64(c.Grace/time.Second)); err != nil {
+	if c.want, err = expect(records, c.ViaCollectors, c.region, length, int64(c.Grace/time.Second)); err != nil {
 		return err
 	}
 	if err := c.await(ctx); err != nil {

@@ -27,6 +27,7 @@ const (
 type scene struct {
 	naiveCenter
 	requests []*sent.Request
+	relayed  []*sent.Request // through a Collector
 	cfg      Config
 }
 
@@ -64,24 +65,39 @@ func (s *scene) send(second int64, outcome sent.Outcome, spans ...fact) *sent.Re
 // run splits the requests over two records, as two senders would.
 func (s *scene) run(t *testing.T) (*Result, error) {
 	slices.SortStableFunc(s.requests, func(a, b *sent.Request) int { return a.Answered.Compare(b.Answered) })
-	for part := range 2 {
-		f, err := os.Create(filepath.Join(t.TempDir(), "record"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		w := sent.NewWriter(f)
-		for i := part; i < len(s.requests); i += 2 {
-			w.Add(s.requests[i])
-		}
-		if err := errors.Join(w.Close(), f.Close()); err != nil {
-			t.Fatal(err)
-		}
-		s.cfg.Records = append(s.cfg.Records, f.Name())
+	var parts [2][]*sent.Request
+	for i, r := range s.requests {
+		parts[i%2] = append(parts[i%2], r)
 	}
+	s.cfg.ViaCollectors = []string{writeRecord(t, s.relayed)}
+	s.cfg.Records = append(s.cfg.Records, writeRecord(t, parts[0]), writeRecord(t, parts[1]), s.cfg.ViaCollectors[0])
 	server := httptest.NewServer(&s.naiveCenter)
 	defer server.Close()
 	s.cfg.Center, s.cfg.Export = server.URL, s.export
 	return Run(t.Context(), s.cfg)
+}
+
+func writeRecord(t *testing.T, requests []*sent.Request) string {
+	f, err := os.Create(filepath.Join(t.TempDir(), "record"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := sent.NewWriter(f)
+	for _, r := range requests {
+		w.Add(r)
+	}
+	if err := errors.Join(w.Close(), f.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return f.Name()
+}
+
+// relay has a Collector acknowledge a request in that second.
+func (s *scene) relay(second int64) *sent.Request {
+	at := time.Unix(first+second, 0)
+	r := &sent.Request{Region: "r1", Sent: at, Answered: at, Attempts: 1, Outcome: sent.Acknowledged}
+	s.relayed = append(s.relayed, r)
+	return r
 }
 
 func scale(factor float64) func([]fact) []fact {
@@ -220,6 +236,8 @@ func TestVerdicts(t *testing.T) {
 		{"stacks that pass their totals", func(s *scene) { s.extraSamples = 1 }, []string{Profiles}, "samples"},
 		{"a final error", func(s *scene) { s.send(first+9, sent.Rejected, odd(9)) }, []string{Refusals}, "final error"},
 		{"an outage that is not declared", (*scene).shutOut, []string{Refusals}, "not marked incomplete"},
+		{"an outage of only the Collectors", func(s *scene) { s.relay(110).ShutOut = []int64{first + 102, first + 103, first + 105, first + 107} }, nil, ""},
+		{"an outage that Collectors hide", func(s *scene) { s.shutOut(); s.relay(103); s.relay(106) }, []string{Refusals}, "not marked incomplete"},
 		{"an outage that is declared", func(s *scene) { s.shutOut(); s.windows[1].Incomplete = []string{"pushed back"} }, nil, "pushed back"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

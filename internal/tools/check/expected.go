@@ -35,10 +35,10 @@ type expected struct {
 	// due has, for each window's model, the earliest moment from which the age of something in it runs.
 	due map[int64]time.Time
 
-	firstSent, lastAnswered  int64
-	acknowledged, uncertain  int64 // spans
-	requests, rejected       int64
-	acknowledgedIn, shutOuts map[int64]bool // by second
+	firstSent, lastAnswered   int64
+	acknowledged, uncertain   int64 // spans
+	requests, taken, rejected int64
+	acknowledgedIn, shutOuts  map[int64]bool // by second, of the requests that went straight to the region
 
 	alongside  map[string]bool   // the other regions that every one of its senders sent to
 	unanswered map[senderAt]bool // in those too, by the second in which it was due
@@ -57,7 +57,7 @@ type answer struct {
 }
 
 // expect reads the records that hold a region. records has the regions of each.
-func expect(records map[string][]string, region string, length, grace int64) (*expected, error) {
+func expect(records map[string][]string, viaCollectors []string, region string, length, grace int64) (*expected, error) {
 	e := &expected{length: length, grace: grace, windows: map[int64]*expectedWindow{}, services: map[string]bool{}, drifts: map[string]*drift{},
 		due: map[int64]time.Time{}, firstSent: math.MaxInt64, acknowledgedIn: map[int64]bool{}, shutOuts: map[int64]bool{},
 		unanswered: map[senderAt]bool{}, unsettled: map[int64][]*int64{}}
@@ -65,7 +65,7 @@ func expect(records map[string][]string, region string, length, grace int64) (*e
 	for _, path := range slices.Sorted(maps.Keys(records)) {
 		if slices.Contains(records[path], region) {
 			e.sentWith(records[path])
-			if err := e.addRecord(path, region, identified); err != nil {
+			if err := e.addRecord(path, region, !slices.Contains(viaCollectors, path), identified); err != nil {
 				return nil, err
 			}
 		}
@@ -96,7 +96,7 @@ func (e *expected) sentWith(regions []string) {
 }
 
 // addRecord adds a record's requests to a region, but puts the spans that may have duplicates aside.
-func (e *expected) addRecord(path, region string, identified map[uint64]copyOf) error {
+func (e *expected) addRecord(path, region string, direct bool, identified map[uint64]copyOf) error {
 	defer func() { e.stopped(e.settled) }()
 	return readRecord(path, func(r *sent.Request) {
 		if r.Outcome != sent.Acknowledged {
@@ -106,6 +106,9 @@ func (e *expected) addRecord(path, region string, identified map[uint64]copyOf) 
 			return
 		}
 		a := e.addRequest(r)
+		if direct {
+			e.addAvailability(r)
+		}
 		if len(r.Spans) > 0 {
 			e.settle(a.due.Unix())
 		}
@@ -130,18 +133,25 @@ func (e *expected) addUnanswered(r *sent.Request, region string) {
 	}
 }
 
+// addAvailability notes when the region took a request that was sent straight to its nodes, and when they all failed to.
+func (e *expected) addAvailability(r *sent.Request) {
+	if r.Outcome == sent.Acknowledged {
+		e.acknowledgedIn[r.Answered.Unix()] = true
+	}
+	for _, second := range r.ShutOut {
+		e.shutOuts[second] = true
+	}
+}
+
 func (e *expected) addRequest(r *sent.Request) answer {
 	a := answer{r.Sent.Add(-r.Behind), r.Sent, r.Answered, r.Outcome == sent.Acknowledged}
 	e.requests++
 	e.firstSent = min(e.firstSent, r.Sent.Unix())
 	e.lastAnswered = max(e.lastAnswered, r.Answered.Unix())
 	if a.acknowledged {
-		e.acknowledgedIn[r.Answered.Unix()] = true
+		e.taken++
 	} else if r.Outcome == sent.Rejected {
 		e.rejected++
-	}
-	for _, second := range r.ShutOut {
-		e.shutOuts[second] = true
 	}
 	for _, p := range r.Profiles {
 		w := e.window(e.startOf(p.End))

@@ -148,7 +148,7 @@ func (c *checker) checkRequests() {
 	c.Spans += c.want.acknowledged
 	c.Unacknowledged += c.want.uncertain
 	c.judge(Refusals, c.want.rejected == 0, "%s: %d of %d requests got a final error, so their senders dropped them", c.region, c.want.rejected, c.want.requests)
-	c.judge(Counts, len(c.want.acknowledgedIn) > 0, "%s: none of the %d requests was acknowledged", c.region, c.want.requests)
+	c.judge(Counts, c.want.taken > 0, "%s: none of the %d requests was acknowledged", c.region, c.want.requests)
 }
 
 // checkAge measures from a span's acknowledgement, or its end if later, to the applying of the model that holds it.
