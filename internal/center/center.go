@@ -116,6 +116,7 @@ func newCenter(env node.Env, history bucket.Bucket) *center {
 	}
 	c.engine = query.New(c.ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
 	c.link = link.NewServer(env.Peer.Credentials(), c.ledger)
+	c.link.Join(env.Cluster, env.Peer)
 	c.link.Now = c.clock.median
 	c.link.Busy, c.link.First = c.ledger.Applying, c.ledger.First
 	env.ServeUpgrade(nil)

@@ -99,7 +99,7 @@ func (s *Shipper) offerHandover(ctx context.Context) {
 			return
 		case ask = <-asks:
 		case <-turn:
-			if !s.ships() && s.try(ctx, next, minPatience, func(to *session) error { _, _, err := to.heartbeat(); return err }) {
+			if !s.ships() && s.try(ctx, s.centers.anyAt(next), minPatience, func(to *session) error { _, _, err := to.heartbeat(); return err }) {
 				s.offer(ctx, coord.Unchanged(handoverKey, ask.Rev))
 			}
 		}
@@ -121,13 +121,13 @@ func (s *Shipper) ships() bool {
 	return holder.Name == s.cluster.Self().Name
 }
 
-// try reports whether send succeeds in time, in a session of its own with the nth center.
-func (s *Shipper) try(ctx context.Context, n int, within time.Duration, send func(*session) error) bool {
+// try reports whether send succeeds in time, in a session of its own.
+func (s *Shipper) try(ctx context.Context, to target, within time.Duration, send func(*session) error) bool {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	t := s.newTerm(ctx)
 	t.trusted.Store(new(time.Now().Add(within)))
-	return send(t.newSession(ctx, s.cfg.Centers[n%len(s.cfg.Centers)])) == nil
+	return send(t.newSession(ctx, to)) == nil
 }
 
 // meantForAnother reports whether another node has offered to take the role. It does so once for each offer,

@@ -17,5 +17,5 @@ var errNotHome = errors.New("the region has large models to send, and another ce
 // seeksHome reports whether the region should begin such a round now.
 func (s *session) seeksHome() bool {
 	bytes, waiting := s.spool.Usage()
-	return s.advised.Load() && waiting > 0 && bytes > s.batchBytes() && len(s.cfg.Centers) > 1 && !time.Now().Before(s.stayUntil) && s.homings.Allow()
+	return s.advised.Load() && waiting > 0 && bytes > s.batchBytes() && s.centers.count() > 1 && !time.Now().Before(s.stayUntil) && s.homings.Allow()
 }

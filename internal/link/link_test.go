@@ -165,6 +165,7 @@ type rig struct {
 	centers *linktest.Group
 	cfg     link.Config
 	sealed  []spool.Window
+	digests keptDigests
 	laned   atomic.Int64 // bytes that the lane delivered
 }
 
@@ -185,6 +186,7 @@ func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test 
 				t.Fatal(err)
 			}
 			s := link.NewServer(n.Creds, atNode{r.receiver, n.Name})
+			s.Join(n.Cluster, n.Peer)
 			s.Busy = r.decoding.Load
 			s.HandleLane("echo", func(_ context.Context, region string, body []byte) ([]byte, error) {
 				r.laned.Add(int64(len(body)))
@@ -197,12 +199,16 @@ func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test 
 				}
 				return nil, nil
 			})
+			s.HandleDigests(&r.digests)
+			s.HandleCoverage(recovering)
 			n.Tasks.Go(func() { _ = s.Serve(n.Ctx, l) })
 		})
 		for _, name := range r.centers.Names {
 			cfg.Centers = append(cfg.Centers, name+":link")
 		}
-		r.cfg, r.Region = cfg, w.NewRegion("r1", edges, time.Minute, wan, cfg)
+		r.cfg = cfg
+		cfg.Centers = wan.Centers(t, cfg.Centers...)
+		r.Region = w.NewRegion("r1", edges, time.Minute, wan, cfg)
 		time.Sleep(6 * time.Second)
 		test(t, r)
 		if peak := wan.Peak(); peak > cfg.BitsPerSecond {

@@ -30,12 +30,14 @@ const (
 // challenge asks a node to send so many bytes to a center within raceFor.
 type challenge struct {
 	Node   string `json:"node"`
-	Center int    `json:"center"` // its place in Config.Centers
-	Bytes  int64  `json:"bytes"`
+	Center int    `json:"center"` // its address's place in Config.Centers
+	// CenterNode is its name, if that address is shared.
+	CenterNode string `json:"center_node,omitempty"`
+	Bytes      int64  `json:"bytes"`
 }
 
 // outpaced ends a session because the path to another center node is much faster.
-type outpaced struct{ by int } // its place in Config.Centers
+type outpaced struct{ by target }
 
 func (outpaced) Error() string { return "the path to another center node is much faster" }
 
@@ -81,15 +83,16 @@ func (t *term) outrun(ctx context.Context, fence coord.Cond, w *pathWatch) (winn
 	}
 	defer func() { w.landed = t.flight.landed.Load() }()
 	slow := t.flight.session.Load()
-	center, otherCenters := slices.Index(t.cfg.Centers, slow.addr), len(t.cfg.Centers)-1
+	t.centers.widen()
+	center, otherCenters := t.centers.again(slow.target()), t.centers.count()-1
 	others := slices.DeleteFunc(slices.Clone(t.cluster.Live()), func(m coord.Member) bool { return m.Name == t.cluster.Self().Name || m.Draining })
 	if w.races++; len(others) > 0 {
-		if winner = t.challenge(ctx, fence, challenge{others[w.races%len(others)].Name, center, bytes}); winner != "" {
+		if winner = t.challenge(ctx, fence, challenge{others[w.races%len(others)].Name, t.centers.index(center), center.node, bytes}); winner != "" {
 			return winner
 		}
 	}
 	if otherCenters > 0 {
-		if other := center + 1 + w.races%otherCenters; t.wins(ctx, other, bytes) {
+		if other := t.centers.after(center, 1+w.races%otherCenters); t.wins(ctx, other, bytes) {
 			w.lost = 0
 			slow.end(outpaced{other})
 			return ""
@@ -121,17 +124,17 @@ func (s *Shipper) takeChallenges(ctx context.Context) {
 			return
 		case e := <-asked:
 			var c challenge
-			if json.Unmarshal(e.Value, &c) == nil && c.Node == s.cluster.Self().Name && !s.ships() && s.wins(ctx, c.Center, c.Bytes) {
+			if json.Unmarshal(e.Value, &c) == nil && c.Node == s.cluster.Self().Name && !s.ships() && s.wins(ctx, target{s.centers.anyAt(c.Center).addr, c.CenterNode}, c.Bytes) {
 				s.offer(ctx, coord.Unchanged(raceKey, e.Rev))
 			}
 		}
 	}
 }
 
-// wins reports whether this node can send so many bytes to the nth center within raceFor.
-func (s *Shipper) wins(ctx context.Context, n int, bytes int64) bool {
+// wins reports whether this node can send so many bytes to a center node within raceFor.
+func (s *Shipper) wins(ctx context.Context, to target, bytes int64) bool {
 	sends := func(bytes int64, within time.Duration) bool {
-		return s.try(ctx, n, within, func(racer *session) error {
+		return s.try(ctx, to, within, func(racer *session) error {
 			call, err := racer.upload(&message{route: routeRace, body: make([]byte, bytes)}, nil)
 			if err == nil {
 				_, err = call()

@@ -53,10 +53,11 @@ func (s *session) betweenWindows(advised bool) (why error) {
 	switch {
 	case s.refusals.lasting():
 		why = errRefusing
+		s.centers.widen()
 	case advised && !time.Now().Before(s.stayUntil):
 		why = errElsewhere
 	}
-	if why == nil || len(s.cfg.Centers) == 1 || !s.moves.Allow() {
+	if why == nil || !s.centers.allowMove() {
 		return nil
 	}
 	return why

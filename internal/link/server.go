@@ -69,6 +69,7 @@ type Server struct {
 	lanes    map[string]LaneHandler
 	fetches  map[string]fetchHandler
 	uploads  uploads
+	relays   *relays  // nil without Join
 	turns    sync.Map // by region: a channel that holds a value while one of its deliveries runs
 	pending  sync.Map // by region: an *atomic.Int32 with how many run or wait
 	running  sync.Map // by region: when that one began
@@ -100,11 +101,14 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		}
 		l.Close()
 	})
+	if s.relays != nil {
+		tasks.Go(func() { s.serveRelayed(ctx) })
+	}
 	for {
 		c, err := l.Accept()
 		switch {
 		case err == nil:
-			tasks.Go(func() { s.serveConn(ctx, c) })
+			tasks.Go(func() { s.serveConn(ctx, c, "", func() int { return tcp.Retransmitted(c) }) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -116,15 +120,22 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 }
 
-func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
+// serveConn answers the requests on a region's connection, which the node via relays unless that is empty.
+// resends returns how many packets have been sent to the region again.
+func (s *Server) serveConn(ctx context.Context, raw net.Conn, via string, resends func() int) {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	if tcp, ok := raw.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlive(false) // the shipper could not count its replies
 	}
-	c := tls.Server(raw, s.tls)
-	_ = c.SetDeadline(time.Now().Add(maxPatience))
-	if err := c.HandshakeContext(ctx); err != nil {
+	c, opening, err := s.handshake(ctx, raw)
+	if errors.Is(err, errOtherNode) && via == "" {
+		if err := s.relays.relay(ctx, raw, opening); err != nil {
+			s.complain.Do(func() { slog.Warn("cannot relay a link connection", "from", raw.RemoteAddr(), "err", err) })
+		}
+		return
+	}
+	if err != nil {
 		s.complain.Do(func() { slog.Warn("link handshake failed", "from", raw.RemoteAddr(), "err", err) })
 		return
 	}
@@ -135,7 +146,7 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 	}
 	defer s.creds.CloseIfWithdrawn(ctx, &state, raw)()
 	region := sender.Region
-	for told := 0; ; {
+	for told, lastRoster := 0, ""; ; {
 		_ = c.SetDeadline(time.Now().Add(centerIdleLimit))
 		req, err := readFrame(c)
 		if err != nil {
@@ -144,8 +155,11 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 		receivedBytes.WithLabelValues(region).Add(float64(len(req.body)))
 		reply := replyOf(s.answer(ctx, region, req))
 		if reply.kind == kindOK { // the shipper paces both directions, and sees only its own retransmissions
-			more := min(max(tcp.Retransmitted(raw)-told, 0), mostResends)
+			more := min(max(resends()-told, 0), mostResends)
 			reply.n, told = uint64(more), told+more
+		}
+		if roster := s.relays.roster(via); opening.wantsRoster && roster != lastRoster {
+			reply.name, lastRoster = roster, roster
 		}
 		_ = c.SetDeadline(time.Now().Add(maxPatience))
 		if _, err := c.Write(reply.encode()); err != nil {

@@ -4,14 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/tcp"
-	"tracefold/internal/node/pki"
 )
 
 const (
@@ -26,7 +24,7 @@ const (
 
 var errWithdrawn = errors.New("the center node's certificate has been withdrawn")
 
-// session is the shipper's connections to one center. When its context ends
+// session is the shipper's connections to one center node. When its context ends
 // they are all closed, and what they have not sent is discarded.
 type session struct {
 	*term
@@ -34,6 +32,12 @@ type session struct {
 	tip  string // the hash of the center's last entry when the session began
 	ctx  context.Context
 	end  context.CancelCauseFunc
+
+	named   bool        // its target named a node from the start
+	probing atomic.Bool // it is one of a search's many tries; see probeDials
+	// The first exchange tells which node answers. begun is set as it begins, and introduced is closed as it ends.
+	begun      atomic.Bool
+	introduced chan struct{}
 
 	slots    chan struct{} // one for each further chunk that may be in flight
 	refusals refusals
@@ -45,8 +49,10 @@ type session struct {
 	sentEarly atomic.Pointer[time.Time]
 
 	mu        sync.Mutex
-	idle      []*conn // the most recently used last
-	width     int     // the number of slots
+	node      string   // that it is bound to; empty until one has said its name
+	relays    []string // the nodes that have relayed its connections
+	idle      []*conn  // the most recently used last
+	width     int      // the number of slots
 	lastReply time.Time
 }
 
@@ -58,8 +64,11 @@ type conn struct {
 	resends int
 }
 
-func (t *term) newSession(ctx context.Context, addr string) *session {
-	s := &session{term: t, addr: addr, slots: make(chan struct{}, t.maxWidth), width: min(4, t.maxWidth)}
+func (t *term) newSession(ctx context.Context, to target) *session {
+	s := &session{
+		term: t, addr: to.addr, node: to.node, named: to.node != "", introduced: make(chan struct{}),
+		slots: make(chan struct{}, t.maxWidth), width: min(4, t.maxWidth),
+	}
 	s.refusals.runs = map[string]refusalRun{}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	for range s.width {
@@ -67,6 +76,16 @@ func (t *term) newSession(ctx context.Context, addr string) *session {
 	}
 	return s
 }
+
+// target returns the session's address and node.
+func (s *session) target() target {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return target{s.addr, s.node}
+}
+
+// mayBeRelayed reports whether a new connection may arrive at another node than the session's.
+func (s *session) mayBeRelayed() bool { return s.named || s.centers.mayBeShared(s.addr) }
 
 // exchange sends a request when the pacer allows, and returns the result.
 // reserve is the largest reply expected.
@@ -85,6 +104,11 @@ func (s *session) exchange(req frame, reserve int, limit time.Duration) ([]byte,
 func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.Duration, error) {
 	used := cost
 	defer func() { s.pacer.settle(cost, used) }()
+	if !s.begun.Swap(true) {
+		defer close(s.introduced)
+	} else if !s.named && s.centers.mayBeShared(s.addr) { // a second connection must name the node that the first has found
+		<-s.introduced
+	}
 	c, err := s.connection()
 	if err == nil {
 		err = s.awaitLease(s.ctx)
@@ -98,11 +122,14 @@ func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.
 		reply, err = c.roundTrip(req, began.Add(limit))
 		s.chargeResends(c, reply)
 	}
+	if err == nil {
+		err = s.heed(reply.name)
+	}
 	if err != nil {
 		s.end(err)
 		return nil, 0, context.Cause(s.ctx)
 	}
-	used = wireBytes(max(len(req), len(reply.body)+frameBytes))
+	used = wireBytes(max(len(req), len(reply.name)+len(reply.body)+frameBytes))
 	s.mu.Lock()
 	c.used, s.lastReply = time.Now(), time.Now()
 	s.idle = append(s.idle, c)
@@ -135,73 +162,28 @@ func (s *session) chargeResends(c *conn, reply frame) {
 	}
 }
 
-// connection returns an idle connection, or else a new one. They take turns, so that
-// heartbeats keep a dozen of them in use between two windows.
+// connection returns an idle connection, or else a new one.
 func (s *session) connection() (*conn, error) {
+	if c := s.takeIdle(); c != nil {
+		return c, nil
+	}
+	return s.dial()
+}
+
+// takeIdle returns an idle connection, or nil. They take turns, so that heartbeats keep a dozen of them in use between two windows.
+func (s *session) takeIdle() *conn {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	for len(s.idle) > 0 && time.Since(s.idle[0].used) > idleLimit {
 		s.idle[0].close()
 		s.idle = s.idle[1:]
 	}
-	if len(s.idle) > 0 {
-		c := s.idle[0]
-		s.idle = s.idle[1:]
-		s.mu.Unlock()
-		return c, nil
+	if len(s.idle) == 0 {
+		return nil
 	}
-	s.mu.Unlock()
-	return s.dial()
-}
-
-func (s *session) dial() (*conn, error) {
-	if err := s.pacer.take(s.ctx, handshakeBytes); err != nil {
-		return nil, err
-	}
-	counted := new(countingConn)
-	defer func() {
-		used := wireBytes(max(counted.read, counted.written)) + 4*packetHeaders // SYN, RST and their replies
-		s.pacer.settle(handshakeBytes, used)
-	}()
-	if err := s.awaitLease(s.ctx); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, s.chunkLimit())
-	defer cancel()
-	raw, err := s.network.Dial(ctx, s.addr)
-	if err != nil {
-		return nil, err
-	}
-	if tcp, ok := raw.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // or the kernel would go on sending after a close, unpaced
-		_ = tcp.SetKeepAlive(false)
-	}
-	tcp.LimitStall(raw, 3*period/2) // by then another node may be the shipper
-	counted.Conn = raw
-	c := &conn{tls: tls.Client(counted, s.creds.ClientTLS(pki.Identity{Role: pki.Center})), raw: raw}
-	stop := context.AfterFunc(s.ctx, func() { raw.Close() })
-	c.close = func() { stop(); raw.Close() }
-	if err := c.tls.HandshakeContext(ctx); err != nil {
-		c.close()
-		return nil, fmt.Errorf("TLS handshake: %w", err)
-	}
-	return c, nil
-}
-
-// countingConn is used by one goroutine at a time.
-type countingConn struct {
-	net.Conn
-	read, written int
-}
-
-func (c *countingConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	c.read += n
-	return n, err
-}
-
-func (c *countingConn) Write(b []byte) (int, error) {
-	c.written += len(b)
-	return c.Conn.Write(b)
+	c := s.idle[0]
+	s.idle = s.idle[1:]
+	return c
 }
 
 // silence is how long ago the center last answered anything.

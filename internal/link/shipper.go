@@ -52,7 +52,7 @@ var (
 
 // Config is a region's side of the link.
 type Config struct {
-	// Centers are the link addresses of the center's nodes. Each must lead to one node.
+	// Centers are the link addresses of the center's nodes, or of load balancers in front of them.
 	Centers       []string
 	BitsPerSecond int64
 
@@ -97,7 +97,8 @@ type Shipper struct {
 	network  peer.Network
 	creds    *pki.Credentials
 	pacer    *pacer
-	moves    *rate.Limiter // see betweenWindows; they are bounded since no node may be better
+	centers  *centers
+	dialTook atomic.Int64  // how long the last connection took to make
 	homings  *rate.Limiter // see seeksHome
 	gaveWay  atomic.Int64  // times since this node last had a window confirmed
 	reading  atomic.Pointer[reading]
@@ -117,7 +118,7 @@ func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, c
 	bytesPerSecond := cfg.BitsPerSecond / 8
 	s := &Shipper{
 		cfg: cfg, spool: sp, cluster: cluster, network: network, creds: creds,
-		moves:   rate.NewLimiter(rate.Every(5*time.Minute), 3*len(cfg.Centers)),
+		centers: newCenters(cfg.Centers),
 		homings: rate.NewLimiter(rate.Every(homingEvery), homingBurst),
 		// Larger chunks stay longer in flight, which the pacer charges for. Smaller ones have more overhead.
 		chunk: int(min(max(min(bytesPerSecond/5, 32_000), bytesPerSecond/80, minChunk), maxChunk)),
@@ -187,7 +188,7 @@ func (s *Shipper) consult(ctx context.Context) {
 				break
 			}
 		}
-		s.try(ctx, n, maxPatience, func(to *session) error { return errors.Join(to.learnWithdrawals(), to.learnSince()) })
+		s.try(ctx, s.centers.nth(n), maxPatience, func(to *session) error { return errors.Join(to.learnWithdrawals(), to.learnSince()) })
 	}
 }
 
@@ -246,28 +247,29 @@ func (t *term) run(ctx context.Context) {
 	if t.cfg.ReserveLimit != nil {
 		thinning.Go(func() { t.answerer.giveWay(t.cfg.ReserveLimit) })
 	}
-	next := int(xxh3.HashString(t.creds.Identity().Region) % uint64(len(t.cfg.Centers)))
+	next := t.centers.anyAt(int(xxh3.HashString(t.creds.Identity().Region) % uint64(len(t.cfg.Centers))))
 	// A node that is busy with the region's model is slow to answer too, and another would have to begin the model again.
-	var busy string
+	var busy target
 	for passes := 0; ctx.Err() == nil; {
 		s := t.reach(ctx, next, busy)
 		if s == nil {
 			return
 		}
-		next = slices.Index(t.cfg.Centers, s.addr)
+		at := s.target()
 		if passes == 0 && s.seeksHome() {
-			passes = len(t.cfg.Centers)
+			passes = t.centers.count()
 		}
 		if passes > 0 && s.advised.Load() { // on its way home, a region delivers nothing
 			s.end(errNotHome)
-			next, passes = next+1, passes-1
-			busy = t.cfg.Centers[next%len(t.cfg.Centers)] // its home may be slow to answer
+			next, passes = t.centers.after(at, 1), passes-1
+			busy = next // its home may be slow to answer
 			continue
 		}
 		t.flight.session.Store(s)
 		err := s.serve()
-		if busy, passes = "", 0; s.isBusy.Load() && (errors.Is(err, os.ErrDeadlineExceeded) || errors.As(err, new(refusal))) {
-			busy = s.addr
+		next = t.centers.again(at)
+		if busy, passes = (target{}), 0; s.isBusy.Load() && (errors.Is(err, os.ErrDeadlineExceeded) || errors.As(err, new(refusal))) {
+			busy = next
 		}
 		won, isOutpaced := errors.AsType[outpaced](err)
 		switch u, unreadable := errors.AsType[Unreadable](err); {
@@ -275,17 +277,17 @@ func (t *term) run(ctx context.Context) {
 			return
 		case unreadable:
 			t.withdraw(ctx, u.Start)
-			next++
+			next = t.leave(at)
 		case isOutpaced:
 			next, t.stayUntil = won.by, time.Now().Add(stayFor)
 		case errors.Is(err, errRefusing):
-			next, t.stayUntil = next+1, time.Now().Add(stayFor)
+			next, t.stayUntil = t.leave(at), time.Now().Add(stayFor)
 		case errors.Is(err, errElsewhere):
-			next++
+			next = t.centers.after(at, 1)
 			continue
 		case errors.Is(err, errNotHome):
-			next, passes = next+1, len(t.cfg.Centers)-1
-			busy = t.cfg.Centers[next%len(t.cfg.Centers)]
+			next, passes = t.centers.after(at, 1), t.centers.count()-1
+			busy = next
 		case errors.Is(err, spool.ErrChanged):
 			t.queue = queue{}
 			clock.Sleep(ctx, time.Second)
@@ -293,12 +295,18 @@ func (t *term) run(ctx context.Context) {
 			t.queue = queue{whole: true, resumes: !t.queue.resumes}
 		case errors.As(err, new(refusal)):
 			if !s.staysAfter(err) {
-				next++
+				next = t.leave(at)
 			}
 			clock.Sleep(ctx, time.Second)
 		}
-		slog.Warn("link session ended", "center", s.addr, "err", err)
+		slog.Warn("link session ended", "center", at.addr, "node", at.node, "err", err)
 	}
+}
+
+// leave returns the target to go to from a node that is at fault.
+func (t *term) leave(at target) target {
+	t.centers.widen()
+	return t.centers.after(at, 1)
 }
 
 // withdraw tries to withdraw a window. The outcome may be unknown, so the spool is packed afresh if the entry has changed.
@@ -316,7 +324,7 @@ func (t *term) withdraw(ctx context.Context, start time.Time) {
 
 // serve uses a session until something fails, and returns the cause.
 func (s *session) serve() error {
-	slog.Info("link session began", "center", s.addr)
+	slog.Info("link session began", "center", s.addr, "node", s.target().node)
 	connected.Set(1)
 	defer connected.Set(0)
 

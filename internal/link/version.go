@@ -31,7 +31,7 @@ func (s *Shipper) CenterHas(ctx context.Context, n version.Number) (err error) {
 	defer cancel()
 	for i := range s.cfg.Centers {
 		var at int
-		answered := s.try(ctx, i, minPatience, func(to *session) error {
+		answered := s.try(ctx, s.centers.anyAt(i), minPatience, func(to *session) error {
 			var text []byte
 			if text, err = to.exchange(frame{kind: kindCall, name: routeVersion}, 16, minPatience); err == nil {
 				at, err = strconv.Atoi(string(text))

@@ -17,7 +17,7 @@ var frameFormat = codec.Format{Name: "link frame", Magic: "TFLK", Version: 1}
 
 const (
 	minChunk, maxChunk = 4096, 1 << 20
-	// frameBytes bounds what a reply takes besides its body.
+	// frameBytes bounds what a reply takes besides its body and its roster.
 	frameBytes = 8 + codec.Overhead
 	// mostResends is the most packets that one reply reports, so that it stays within frameBytes.
 	mostResends = 1<<14 - 1
@@ -34,7 +34,7 @@ const (
 	kindUploaded                 // name is a route and body the hash of its message, of n chunks
 )
 
-// The kinds of reply.
+// The kinds of reply. The name of any may be a roster.
 const (
 	kindOK         byte = iota + 16 // body is the result, and n the packets that the center has sent again since its last one
 	kindFailed                      // body is the reason

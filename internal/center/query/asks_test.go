@@ -47,16 +47,19 @@ func newAskingWith(t *testing.T, limits ledger.Limits, cfg link.Config) *asking 
 			t.Fatal(err)
 		}
 		server := link.NewServer(n.Creds, l)
+		server.Join(n.Cluster, n.Peer)
 		server.HandleAsks(l)
 		n.Tasks.Go(func() { l.Run(n.Ctx) })
 		n.Tasks.Go(func() { _ = server.Serve(n.Ctx, listener) })
 	})
 	cfg.BitsPerSecond, cfg.Answer = 200e6, true // so that each model is one upload
+	var addrs []string
 	for _, name := range a.center.Names {
-		cfg.Centers = append(cfg.Centers, name+":link")
+		addrs = append(addrs, name+":link")
 	}
 	for i := range 3 {
 		a.wans = append(a.wans, &linktest.WAN{Delay: 70 * time.Millisecond})
+		cfg.Centers = a.wans[i].Centers(t, addrs...)
 		a.regions = append(a.regions, w.NewRegion(fmt.Sprint("r", i), 3, time.Minute, a.wans[i], cfg))
 	}
 	time.Sleep(5 * time.Second)
@@ -96,6 +99,10 @@ func (a *asking) fault(random *rand.Rand) {
 		time.Sleep(length)
 		group.Start(name)
 	}
+}
+
+func TestKeysAreAskedForBehindABalancer(t *testing.T) {
+	linktest.BehindABalancer(t, linktest.AtRandom, TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions, TestRequestsAreMarkedIfTheKeysThatWouldNestThemAreGone)
 }
 
 // Keys that stay in their regions join every call once, whatever fails meanwhile. The last region's link is cut for a long time.

@@ -25,6 +25,9 @@ type WAN struct {
 	// ForgetAfter makes a black hole of a connection on which the region sends nothing for that long, as a NAT does.
 	ForgetAfter time.Duration
 
+	// Balance, if set, returns the address that a connection to Service goes to, as a load balancer chooses it. One call runs at a time.
+	Balance func() string
+
 	mu      sync.Mutex
 	link    *rate.Limiter
 	hosts   map[string]*rate.Limiter
@@ -154,6 +157,11 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	if !clock.Sleep(ctx, 2*n.wan.Delay) {
 		return nil, ctx.Err()
+	}
+	if addr == Service {
+		n.wan.mu.Lock()
+		addr = n.wan.Balance()
+		n.wan.mu.Unlock()
 	}
 	far, err := n.Network.Dial(ctx, addr)
 	if err != nil {

@@ -89,7 +89,7 @@ type Node struct {
 
 	// The `host:port` of intake over gRPC.
 	OTLPGRPC string `yaml:"otlp_grpc,omitempty" role:"edge"`
-	// The `link` address of each center node.
+	// The `link` address of each center node, or of a TCP load balancer in front of them.
 	Centers []string `yaml:"centers,omitempty" role:"edge"`
 	// The most that the region puts on its link, headers included; at least `64kbit`. Models are planned for a
 	// quarter of it, and are coarsened if they need over half.

@@ -44,10 +44,11 @@ type world struct {
 
 type region struct {
 	*linktest.Group
-	wan    *linktest.WAN
-	spool  *spool.Spool // of the node that started last
-	bundle atomic.Int64 // bytes
-	loses  atomic.Bool  // its next bundle
+	centers []string
+	wan     *linktest.WAN
+	spool   *spool.Spool // of the node that started last
+	bundle  atomic.Int64 // bytes
+	loses   atomic.Bool  // its next bundle
 }
 
 type options struct {
@@ -112,8 +113,10 @@ func simulate(t *testing.T, o options, scenario func(*world)) {
 		w.centers = lw.NewGroup(pki.Identity{Role: pki.Center, Name: "c"}, 3, func(n *linktest.Node) {
 			server := link.NewServer(n.Creds, &w.shelf)
 			limits := func(context.Context) (int64, time.Time, error) { return o.center, time.Now().Add(-time.Hour), nil }
+			peers := port(lw, n)
+			server.Join(n.Cluster, peers)
 			a := archive.New(archive.Config{Limits: limits, Regions: func() []string { return []string{"r1", "r2"} }},
-				n.Cluster, n.Store, port(lw, n), server)
+				n.Cluster, n.Store, peers, server)
 			ln, err := lw.Net.Host(n.Name).Listen(n.Name + ":link")
 			if err != nil {
 				t.Fatal(err)
@@ -124,7 +127,7 @@ func simulate(t *testing.T, o options, scenario func(*world)) {
 		})
 		for _, name := range []string{"r1", "r2"} {
 			r := &region{wan: &linktest.WAN{Delay: 75 * time.Millisecond}}
-			w.regions[name] = r
+			w.regions[name], r.centers = r, r.wan.Centers(t, "c-0:link", "c-1:link", "c-2:link")
 			r.Group = lw.NewGroup(pki.Identity{Role: pki.Edge, Region: name, Name: name}, 3, func(n *linktest.Node) {
 				r.serve(n, port(lw, n), name, o, r.wan.Over(lw.Net, n.Name))
 			})
@@ -141,7 +144,7 @@ func (r *region) serve(n *linktest.Node, p *peer.Node, name string, o options, n
 		Spooled: func() bool { _, windows := sp.Usage(); return windows > 0 },
 	}, n.Disk, n.Cluster, p)
 	shipper := link.NewShipper(sp, n.Cluster, network, n.Creds, link.Config{
-		Centers: []string{"c-0:link", "c-1:link", "c-2:link"}, BitsPerSecond: o.bits,
+		Centers: r.centers, BitsPerSecond: o.bits,
 		Lane: func(ctx context.Context, lane *link.Lane) { s.Ship(ctx, counted{lane, r}) },
 	})
 	n.Value, r.spool = s, sp
