@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model/names"
+	"tracefold/internal/model/values"
 )
 
 // What a service may give up, as Coarsened.GaveUp says it. Its attributes add their own.
@@ -35,6 +36,14 @@ func (m *Model) NamesLostKeys() bool { return m.since4 }
 
 func (s *Service) gaveUp(what ...string) bool {
 	return slices.ContainsFunc(s.GaveUp, func(lost string) bool { return slices.Contains(what, lost) })
+}
+
+// hasCountedSpans reports whether some of the service's spans were only counted. They have their dimensions, and are in no table of values.
+func (s *Service) hasCountedSpans() bool { return s.model.counted[s.Name] }
+
+// mayHaveHadAnyKey reports whether the service's table of values may lack keys that its spans had.
+func (s *Service) mayHaveHadAnyKey() bool {
+	return s.gaveUp(values.GaveUpAll, values.GaveUpCounts) || s.hasCountedSpans()
 }
 
 // MayBeLow reports whether some spans of a row's operation may be counted under another name.

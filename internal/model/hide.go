@@ -137,7 +137,7 @@ func (m *Model) MayHave(key string) (has bool, err error) {
 	}
 	var shelf *openServiceRange
 	for service, err := range m.services("") {
-		if err != nil || service.gaveUp(values.GaveUpAll, values.GaveUpCounts) {
+		if err != nil || service.mayHaveHadAnyKey() {
 			return true, err
 		}
 		if service.serviceRange != shelf {

@@ -28,6 +28,7 @@ type Model struct {
 	summary   Summary
 	stretches stretches
 	flags     map[string][]string // what each flagged service gave up
+	counted   map[string]bool     // the services of which some spans were only counted
 	held      atomic.Int64
 	spares    spares
 	filters   spares // see linkPage

@@ -194,6 +194,7 @@ func (m *Model) readSummary(r *entropy.Reader) {
 	}
 	share := func(i int) float64 { return float64(d.trimmed[i]) / max(float64(d.totals[i]), 1) }
 	s.TrimmedAttributes, s.TrimmedStacks, s.BadClocks = share(ofAttrs), share(ofStacks), d.badClocks
+	m.counted = map[string]bool{}
 	for _, f := range d.flags {
 		others := slices.DeleteFunc(slices.Clone(f.gaveUp), func(what string) bool { return what == GaveUpWholeTraces })
 		for window := range f.windows {
@@ -205,7 +206,7 @@ func (m *Model) readSummary(r *entropy.Reader) {
 				s.Windows[i].Coarsened = append(s.Windows[i].Coarsened, c)
 			}
 		}
-		m.flags[f.service] = others
+		m.flags[f.service], m.counted[f.service] = others, len(others) < len(f.gaveUp)
 	}
 }
 

@@ -60,7 +60,7 @@ func (s *scrubber) find() error {
 				s.found, had = true, slices.DeleteFunc(table.Keys(), func(key string) bool { return !slices.Contains(s.keys, key) })
 			}
 		}
-		if service != nil && service.gaveUp(values.GaveUpAll, values.GaveUpCounts) {
+		if service != nil && service.mayHaveHadAnyKey() {
 			had = s.keys // nothing says that it had not
 		}
 		if err != nil {
@@ -79,7 +79,10 @@ func (s *scrubber) scrubRows(service *Service, had []string, table values.Reader
 	if err != nil {
 		return err
 	}
-	stated := statedValues(before, table, s.keys)
+	var stated map[dimensionValue]bool
+	if !service.hasCountedSpans() {
+		stated = statedValues(before, table, s.keys)
+	}
 	stored, err := service.stored.Without(func(dimension, value string) names.Blank {
 		switch {
 		case slices.Contains(s.keys, dimension) && span.HasOneSource(dimension):

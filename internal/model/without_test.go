@@ -104,6 +104,30 @@ func TestAModelThatGaveUpItsAttributesLosesWhatAKeyMayHaveFed(t *testing.T) {
 	}
 }
 
+// X1209: nothing says which attribute gave a counted span its route.
+func TestSpansThatWereOnlyCountedLoseWhatAKeyMayHaveFed(t *testing.T) {
+	f := model.NewFitter(model.Config{})
+	f.CountTrace(traceID(1), callWith("clinic", "GET", "http.route", "/patients/a-person"))
+	m, file := finish(t, model.Config{}, model.Budget{}, f.Seal())
+	if may, err := m.MayHave("url.path"); !may || err != nil {
+		t.Errorf("the model says that it owes nothing to a path; error: %v", err)
+	}
+	without, err := model.Without(file, []string{"url.path"})
+	if without == nil || err != nil {
+		t.Fatalf("the model is unchanged; error: %v", err)
+	}
+	if m, err = model.Open(without); err == nil {
+		err = m.Sums(func(s model.Sum) {
+			if row := describe(s.Row); strings.Contains(row, "a-person") {
+				t.Errorf("it still has %s", row)
+			}
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestModelsOfVersions3And4LoseAKeyToo(t *testing.T) {
 	for _, release := range []string{"2416ff7", "732badbd"} {
 		t.Run(release, func(t *testing.T) { dropTenant(t, "../../test/testdata/frozen-"+release+"/file.model") })
