@@ -185,7 +185,7 @@ func byService(files [][]block) (all []*block) {
 
 // unpack calls fn with a block's rows as they are stored, in parts if they are many.
 func (a *adder) unpack(b *block, fn func(rows []byte) error) error {
-	table, grain := b.view.table, grainOf(b.piece(), a.CountsOnly)
+	table, grain := b.view.source(b.Index), grainOf(b.piece(), a.CountsOnly)
 	switch {
 	case b.parts != nil:
 		return b.parts(fn)

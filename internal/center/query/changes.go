@@ -177,7 +177,7 @@ func (e *Engine) reading(large bool) chan struct{} {
 
 func (t *total) scanner(region string) *scanner {
 	return &scanner{
-		Engine: t.engine, region: region, table: t.Table, exact: t.exact(), service: t.Service, match: t.MatchService, names: t.names,
+		Engine: t.engine, region: region, table: t.Table, exact: t.exact(), roots: t.tellsRoots(), service: t.Service, match: t.MatchService, names: t.names,
 		countsOnly: t.CountsOnly, withoutDimensions: t.withoutDimensions(),
 		onlyAnswered: t.CalleeSide && !t.CallerSide && !t.Peers && !t.AsPeer && !t.exact(),
 	}

@@ -21,6 +21,7 @@ type scanner struct {
 	region string
 	table  sums.Table
 	exact  bool // it reads the exact table in place of sums.Calls or sums.Callers
+	roots  bool // its reader tells root spans from others
 	// Only service is read if it is set, and else those that match, if that is set.
 	service string
 	match   func(service string) bool
@@ -112,6 +113,9 @@ func (v *view) show(x *sums.Index, namer *sums.Namer, b sums.Block) (shown []sum
 			shown = append(shown, changed...)
 		}
 	}
+	if v.roots && x.WithRoots(v.table) != v.table {
+		shown[0].Rows, err = x.AsTotals(b.Rows)
+	}
 	if v.calls() && !v.onlyAnswered {
 		each(func(b sums.Block) ([]sums.Block, error) { return namer.Named(x, v.table, b) })
 	}
@@ -181,6 +185,8 @@ func (s *scanner) source(x *sums.Index) sums.Table {
 	table := s.table
 	if s.exact {
 		table = table.Exact()
+	} else if s.roots {
+		table = x.WithRoots(table)
 	}
 	if s.countsOnly && s.withoutDimensions {
 		return x.Counts(table)
@@ -211,8 +217,8 @@ func (s *scanner) oneByOne(ctx context.Context, f ledger.File, x *sums.Index, fr
 		if err != nil {
 			return nil, 0, err
 		}
-		if block = slices.Clone(block); sums.HasParts(s.table, block) { // the store's buffer may be far larger
-			return x.PartsAs(s.table, block, s.grain), int64(cap(block) + x.Bytes()), nil
+		if block = slices.Clone(block); sums.HasParts(s.source(x), block) { // the store's buffer may be far larger
+			return x.PartsAs(s.source(x), block, s.grain), int64(cap(block) + x.Bytes()), nil
 		}
 		var rows []byte
 		unpack := func() (err error) {

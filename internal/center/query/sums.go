@@ -77,7 +77,7 @@ type SumsQuery struct {
 	MatchName       func(name string) bool
 	MatchSpan       func(span.Kind, span.Status) bool
 	MatchNested     func(nested bool) bool
-	MatchRoot       func(root bool) bool // where an earlier release summed the spans, the answer LacksExactCounts
+	MatchRoot       func(root bool) bool // where a release up to 1672ed94 summed the spans, the answer LacksExactCounts
 	MatchDimensions map[string]func(value string) bool
 	// MatchKey, if set, is equal only for queries whose functions are. Those share their work.
 	MatchKey string

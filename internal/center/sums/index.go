@@ -16,6 +16,8 @@ type Index struct {
 	// Dimensions is the keys in the table Rows that are not DefaultDimensions.
 	Dimensions []string
 
+	rootlessTotals bool // of version 8; see oldroots.go
+
 	old       bool      // of version 3, which has no dimensions
 	earlier   bool      // of version 3 or 4
 	unblanked bool      // of a version before 7
@@ -40,7 +42,7 @@ func ReadIndex(b []byte) (*Index, error) {
 	in := codec.NewReader(body)
 	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3, earlier: codec.VersionOf(b) < 5}
 	x.stored = [...]Table{3: Rows, 4: Deployments, 5: Timeline, 6: ExactCalls, 7: ExactCalls, 8: Values, 9: tables}[codec.VersionOf(b)]
-	x.unblanked = codec.VersionOf(b) < 7
+	x.unblanked, x.rootlessTotals = codec.VersionOf(b) < 7, codec.VersionOf(b) == 8
 	if !x.old {
 		for range in.Count() {
 			x.Dimensions = append(x.Dimensions, string(in.Bytes()))

@@ -2,7 +2,9 @@ package sums
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -97,6 +99,31 @@ func TestWhatIsMadeOfOldFilesSaysThatItLacksExactCounts(t *testing.T) {
 		w.rowsOf(WithoutExactCounts)
 		if ofNew, err := of(w.finish()); err != nil || !lacking(once) || !lacking(twice) || lacking(ofNew) {
 			t.Errorf("%s lacks them: %v, made again %v, and of a new file %v; error: %v", name, lacking(once), lacking(twice), lacking(ofNew), err)
+		}
+	}
+}
+
+// W1270. Release 0ab53f81 wrote the file. In Operations, get has 5 root spans, which may be low, and 3 others, and put has 2 root spans.
+// Totals has all 10 in one row without the mark. A file that is made of it has today's version, so its Totals must have the mark.
+func TestWhatIsMadeOfVersion8MarksRootsInItsTotals(t *testing.T) {
+	var old File
+	text, err := os.ReadFile("testdata/version8.json")
+	if err := errors.Join(err, json.Unmarshal(text, &old)); err != nil {
+		t.Fatal(err)
+	}
+	trimmed, err := From(old, start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, f := range map[string]File{"the file": old, "a trimmed file": trimmed, "a block": compacted(t, time.Hour, sourceOf(t, old, everyWindow))} {
+		s, spans := sourceOf(t, f, everyWindow), map[Key]uint64{}
+		err := s.each(Totals, func(_ string, r *Row) {
+			if v := r.Value(true); !v.MayBeLow {
+				spans[r.Key()] += v.Durations.Count()
+			}
+		})
+		if want := (map[Key]uint64{{Kind: span.KindServer, Marks: Root}: 7, {Kind: span.KindServer}: 3}); err != nil || !maps.Equal(spans, want) {
+			t.Errorf("%s has the exact totals %v; error: %v", name, spans, err)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (s *Source) section(l loaded, t Table, service string) []byte {
 
 // parts returns the rows of a service that has been loaded.
 func (s *Source) parts(l loaded, t Table, service string) Parts {
-	return s.PartsAs(t, s.section(l, t, service), Grain{ByStep: s.ByStep})
+	return s.partsOf(t, s.section(l, t, service))
 }
 
 // scan calls fn with those of them whose windows are to be kept.
