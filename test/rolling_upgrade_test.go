@@ -122,7 +122,7 @@ func (r upgrading) newFormats(group []cluster.Process) (found []string) {
 	if slices.ContainsFunc(group, func(n cluster.Process) bool { return has(n.Log, "Read a slice of the next release") }) {
 		found = append(found, "message")
 	}
-	if models := r.rows("windows", period{r.began.Unix(), time.Now().Unix()}, "region", "model_version"); strings.Contains(models, "windows "+group[0].Region+" 8") {
+	if models := r.rows("windows", period{r.began.Unix(), time.Now().Unix()}, "region", "model_version"); strings.Contains(models, "windows "+group[0].Region+" 9") {
 		found = append(found, "model")
 	}
 	return found

@@ -139,7 +139,7 @@ var (
 	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 6}
 	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 6}
 	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 6}
-	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 7, Oldest: 2}
+	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 8, Oldest: 2}
 )
 
 // read unwraps b and reads all of it with fn.

@@ -21,7 +21,7 @@ func (w *world) spoilNextModel() (window time.Time) {
 	time.Sleep(w.cfg.Window / 2) // the spool is empty
 	w.cutLink()
 	time.Sleep(w.cfg.Window)
-	kv, format := w.edges[0].member.Load(), codec.Format{Magic: "TFSP", Version: 5}
+	kv, format := w.edges[0].member.Load(), codec.Format{Magic: "TFSP", Version: 6}
 	entries, err := kv.List(w.t.Context(), "spool/entry/")
 	w.must(err)
 	var it spool.Item

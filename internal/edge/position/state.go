@@ -79,7 +79,7 @@ type UnreadRange struct {
 	Since int64 `json:"since"` // the earliest that those bytes can have been acknowledged
 }
 
-var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 6, Oldest: 1}
+var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 7, Oldest: 1}
 
 const (
 	prefix            = "region/"

@@ -35,7 +35,7 @@ const (
 	EntryCost = 512
 )
 
-var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 5, Oldest: 1}
+var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 6, Oldest: 1}
 
 // Item is a spooled window.
 type Item struct {

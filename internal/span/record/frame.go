@@ -10,7 +10,7 @@ import (
 	"tracefold/internal/base/reuse"
 )
 
-const frameVersion = 6
+const frameVersion = 7
 
 // The low bits of a frame's head say which items come before its runs.
 const (
