@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 
@@ -13,11 +14,14 @@ import (
 // beforeExactCounts is the frozen releases that did not count what was sent and received.
 var beforeExactCounts = []string{"frozen", "frozen-2416ff7", "frozen-732badbd", "frozen-c298602d", "frozen-1672ed94"}
 
-// showsNoExactCounts checks that the windows of such a release say so, and do not pass for windows in which nothing was sent.
-func (s *system) showsNoExactCounts(dir string, p period) {
-	if !slices.ContainsFunc(beforeExactCounts, func(name string) bool { return strings.HasSuffix(dir, "/"+name+"/") }) {
-		return
-	}
+func hasExactCounts(dir string) bool { return !slices.Contains(beforeExactCounts, path.Base(dir)) }
+
+func (s *system) exactCounts(p period) string {
+	return s.rows("edges", p, "caller", "callee", "calls", "sent", "received", "polls", "doubts")
+}
+
+// showsNoExactCounts checks that the windows of a release without them say so, and do not pass for windows in which nothing was sent.
+func (s *system) showsNoExactCounts(p period) {
 	var answer api.Edges
 	s.get("/tracefold/v1/edges?peers=true&"+p.query(), &answer)
 	shown := func(e api.Edge) bool { return e.Sent != nil || e.Received != nil || e.Doubts != nil }

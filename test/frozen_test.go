@@ -29,7 +29,7 @@ const frozen = "testdata/frozen/"
 // eachFrozen runs a test on the data of each release. Every build must read it alike, on any date.
 func eachFrozen(t *testing.T, test func(t *testing.T, dir string)) {
 	t.Parallel()
-	dirs := []string{frozen, "testdata/frozen-2416ff7/", "testdata/frozen-732badbd/", "testdata/frozen-c298602d/", "testdata/frozen-1672ed94/"}
+	dirs := []string{frozen, "testdata/frozen-2416ff7/", "testdata/frozen-732badbd/", "testdata/frozen-c298602d/", "testdata/frozen-1672ed94/", "testdata/frozen-0ab53f81/"}
 	if *freeze != "" {
 		dirs = []string{freezeDir()}
 	}
@@ -84,17 +84,18 @@ func testFrozenDirectories(t *testing.T, dir string) {
 	s, p := thaw(t, dir)
 	s.restart(s.centers()...)
 	s.golden(dir+"center.golden", *freeze != "", func() string { return s.answers(p) + s.realTraces(p) })
-	s.showsNoExactCounts(dir, p)
+	if hasExactCounts(dir) {
+		s.golden(dir+"exact.golden", *freeze != "", func() string { return s.exactCounts(p) })
+		s.countsRoots(p)
+	} else {
+		s.showsNoExactCounts(p)
+	}
 	var stored archive.List
 	s.get(archive.Path+"?limit=1000&"+p.query(), &stored)
 
 	// The edge delivers its spool, counts what was not sealed, and passes the time since.
 	s.restart(s.edges()...)
-	eventually(t, "a trace is recalled from the frozen ring", func() bool {
-		resp, err := http.Get(fmt.Sprintf("%s%s/%s", s.center, archive.Path, inRing))
-		s.must(err)
-		return resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
-	})
+	s.awaitRecall(inRing)
 
 	// Only the frozen fingerprints can tell that these were counted.
 	since := time.Now()
@@ -108,6 +109,9 @@ func testFrozenDirectories(t *testing.T, dir string) {
 		t.Errorf("want only the new span today, got:\n%s", got)
 	}
 	s.golden(dir+"region.golden", false, func() string { return s.answers(p) })
+	if hasExactCounts(dir) {
+		s.countsRoots(p)
+	}
 	s.besideNew(p)
 }
 
@@ -124,6 +128,14 @@ func testFrozenModel(t *testing.T, dir string) {
 
 func (s *system) ingest(request []byte) {
 	s.accepted(http.Post("http://"+s.edges()[0].HTTP+"/v1/traces", "application/x-protobuf", bytes.NewReader(request)))
+}
+
+func (s *system) awaitRecall(trace span.TraceID) {
+	eventually(s.t, "a trace is recalled from the earlier release's ring", func() bool {
+		resp, err := http.Get(fmt.Sprintf("%s%s/%s", s.center, archive.Path, trace))
+		s.must(err)
+		return resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
+	})
 }
 
 func (s *system) awaitApplied(p period) {

@@ -29,7 +29,7 @@ func TestRegionsAreUpgradedOneAtATime(t *testing.T) {
 	answers := func() string {
 		return s.rows("windows", earlier, "region", "start", "state", "spans", "coarsened") +
 			s.rows("operations", earlier, "region", "service", "operation", "count", "errors", "p50_ns", "p99_ns") +
-			s.rows("edges", earlier, "caller", "callee", "count", "errors") + s.stacks(earlier)
+			s.rows("edges", earlier, "caller", "callee", "count", "errors") + s.exactCounts(earlier) + s.stacks(earlier)
 	}
 	began := time.Now()
 	s.underLoad(80*time.Second, func() {

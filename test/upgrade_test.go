@@ -22,7 +22,7 @@ import (
 )
 
 // releases are the commits that users may be running, the oldest first.
-var releases = []string{"2a0b32d", "2416ff7", "732badbd", "c298602d", "1672ed94"}
+var releases = []string{"2a0b32d", "2416ff7", "732badbd", "c298602d", "1672ed94", "0ab53f81"}
 
 // spawn starts a program that is interrupted when the test ends.
 func spawn(t *testing.T, log, program string, args ...string) {
@@ -92,6 +92,10 @@ func upReleased(t *testing.T, released string, regions int) *system {
 func upgradeUnderLoad(t *testing.T, released string) {
 	t.Parallel()
 	s := upReleased(t, released, 1)
+	requireMended := func() {}
+	if released == spoilsIndexes {
+		requireMended = s.spoilWindow()
+	}
 	s.send(load.Config{Duration: window, Workload: lightLoad})
 	_, from, to := s.recorded()
 	earlier := period{from, to}
@@ -122,6 +126,7 @@ func upgradeUnderLoad(t *testing.T, released string) {
 	if diff := gocmp.Diff(before, answers()); diff != "" {
 		t.Errorf("the earlier answers changed (-before +after):\n%s", diff)
 	}
+	requireMended()
 }
 
 // The center is upgraded first, so it must take the last release's deliveries. A node that is upgraded out of turn must say so (Y131).

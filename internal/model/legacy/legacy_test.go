@@ -28,6 +28,7 @@ var releases = map[string][]string{
 	"732badbd": {essence.Values, essence.Tenants},
 	"c298602d": {essence.Values, essence.Tenants, essence.Bursts},
 	"1672ed94": {essence.Values, essence.Tenants, essence.Bursts},
+	"0ab53f81": {essence.Values, essence.Tenants, essence.Bursts},
 }
 
 // fixture is the models of two regions, and what their own release regenerated from them. See testdata/README.md.
