@@ -28,7 +28,7 @@ type offer struct {
 	Disk, Room               int64 // a Disk of zero has no limit
 	Space                    int64 // what Room would be without Disk
 	RetainModels, RetainSums time.Duration
-	// Releases up to 1672ed94 lack these. They kept details as long as models, and all sums by window.
+	// Releases up to 0ab53f81 lack these. They kept details as long as models, and all sums by window.
 	RetainDetails time.Duration    `json:",omitempty"`
 	RetainSteps   [3]time.Duration `json:",omitzero"`
 	Bucket        bool             `json:",omitempty"` // it has one, so its disk does not bound history

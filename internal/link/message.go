@@ -38,7 +38,7 @@ type Status struct {
 	// Since is the start of the first window that any center has listed for the region.
 	Since time.Time `json:"since,omitzero"`
 
-	// Version is the region's group version, in which the center must write to it. Releases up to 1672ed94 do not send it.
+	// Version is the region's group version, in which the center must write to it. Releases up to 0ab53f81 do not send it.
 	Version version.Number `json:"version,omitempty"`
 
 	// DropKeys is RegionDrops. It is nil only from a release that did not send it.

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 )
 
-// Number is a group version. It is 0 where none is known, as for the releases up to 1672ed94.
+// Number is a group version. It is 0 where none is known, as for the releases up to 0ab53f81.
 type Number int
 
 // The group versions that this build can write. The first change of a format after a release raises Newest by one,

@@ -11,7 +11,7 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// PlantRollup stores a model's sums as a roll-up of a release up to 1672ed94.
+// PlantRollup stores a model's sums as a roll-up of a release up to 0ab53f81.
 func (l *Ledger) PlantRollup(ctx context.Context, region string, start time.Time, length time.Duration, m *model.Model) error {
 	r, err := l.region(ctx, region)
 	if err != nil {

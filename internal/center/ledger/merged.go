@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/base/codec"
 )
 
-// Once it had 262,144 records, release 1672ed94 merged the oldest: a run of windows got one record, one file of sums and one of
+// Once it had 262,144 records, a center of 1672ed94 or 0ab53f81 merged the oldest: a run of windows got one record, one file of sums and one of
 // joins, in which every row kept its window. Nothing makes such records now. They answer until their windows are folded.
 
 // Merged is what else such a record has.

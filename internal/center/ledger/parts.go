@@ -132,7 +132,7 @@ func (w *blockWriter) finish(index []byte) (*change, error) {
 }
 
 // unusedFile is the value of a key whose file is to be deleted: a part of a block that was never finished,
-// or a roll-up of a release up to 1672ed94, which has its file in the same field.
+// or a roll-up of a release up to 0ab53f81, which has its file in the same field.
 type unusedFile struct{ Sums File }
 
 // deleteUnused deletes a batch of those, and of the records that a checkpoint has replaced. Only the region's owner may, and not while it makes a block.

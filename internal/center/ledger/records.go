@@ -56,7 +56,7 @@ const (
 	kindBlock     = "block"
 	kindPast      = "past"
 	kindUnused    = "unused"
-	kindRollup    = "rollup" // of releases up to 1672ed94
+	kindRollup    = "rollup" // of releases up to 0ab53f81
 	kindJoined    = "joined"
 	kindAsked     = "asked"
 	kindTaken     = "taken"

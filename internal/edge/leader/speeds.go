@@ -45,7 +45,7 @@ func (l *leader) spareSlowNodes(ctx context.Context) {
 	}
 }
 
-// measure returns the speeds of those nodes that can tell theirs. A node of release 1672ed94 cannot.
+// measure returns the speeds of those nodes that can tell theirs. A node of release 0ab53f81 cannot.
 func (l *leader) measure(ctx context.Context, nodes []candidate) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, speedTimeout)
 	defer cancel()

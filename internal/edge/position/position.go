@@ -69,7 +69,7 @@ type Position struct {
 	DiskLimit DiskLimit `json:"pace,omitzero"`
 	// Taken is how many spans and profiles the nodes have reported since the cut before. Releases up to c298602d have none.
 	Taken int64 `json:"taken,omitempty"`
-	// Surcharge is by how much their pace.Weight was above their bytes. Releases up to 1672ed94 have none.
+	// Surcharge is by how much their pace.Weight was above their bytes. Releases up to 0ab53f81 have none.
 	Surcharge int64 `json:"surcharge,omitempty"`
 	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.
 	Crowded int64 `json:"crowded,omitempty"`
@@ -78,7 +78,7 @@ type Position struct {
 	firstBlanked bool // see Snapshot.HasFirstBlanked
 }
 
-// Overload is what a region does about more data than it can keep whole. Package pace sets it. Releases up to 1672ed94 have none.
+// Overload is what a region does about more data than it can keep whole. Package pace sets it. Releases up to 0ab53f81 have none.
 type Overload struct {
 	// CountedOnly is the record.Rank below which the traces that shards pass on at this position are only counted. Of
 	// as large a share of the profiles, only the totals are kept.

@@ -22,7 +22,7 @@ type Upgrade struct {
 type NodeBuild struct {
 	Name     string
 	Build    string
-	Supports version.Range // zero if it has not joined since 1672ed94, or since etcd lost its data
+	Supports version.Range // zero if it has not joined since 0ab53f81, or since etcd lost its data
 	Away     bool
 }
 

@@ -19,7 +19,7 @@ func printReceivers(ctx context.Context, node access.Client, w io.Writer) error 
 	var answer struct{ Receivers []notify.Health }
 	var refused *access.StatusError
 	if err := node.GetJSON(ctx, notify.Path, &answer); errors.As(err, &refused) && refused.Code == http.StatusNotFound {
-		return nil // a center of release 1672ed94 or earlier
+		return nil // a center of release 0ab53f81 or earlier
 	} else if err != nil {
 		return err
 	}
