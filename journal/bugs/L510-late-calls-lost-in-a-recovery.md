@@ -17,10 +17,15 @@ Two more runs on real processes still ended with wrong counts under that mark. T
 **Fix.** A block that is made long after its period says how far each region's models had been joined. Joins depend only on which ends they have taken in.
 So after a recovery, each step works out what its ends change, and takes away what those of the models up to there change among themselves. The block has the latter. The sum is right in whatever order the models and their answers come again.
 
+**Second fix.** The blocks over a window are made one by one. If etcd's data was lost between a block of ten minutes and its hour's, the two had different joins, and the recovery made up only for the one with more. Answers from the other lacked calls.
+Now a recovery does not take a parent that was made at another time than a block below it, if either was made since the joins that the checkpoint vouches for. The parent is made again from its steps.
+That costs the making of an hour's, a day's and at worst a month's block after such a recovery. Queries read the shorter blocks meanwhile. Dropping the shorter block instead would have lost its windows' resolution.
+
 **What stays.** A block does not say which answers to asks had come. If one was under way when the block was made, and etcd's data is lost before the next step of folding makes it again, those calls stay unjoined.
-So do calls that a block of ten minutes has and its hour's does not yet, in answers from the hour's, until that is made again. Both are marked, and the mark also falls on the right counts of the models that such a block has.
+A parent also cannot be made again if some of its steps have been left to it, so it may still differ from the blocks of its other steps. Both are marked, and the mark also falls on the right counts of the models that such a block has.
 
 **Considered.** To note the answers' numbers as well would not do, since a center that asks again gets other numbers. To keep a change only if its later end came after the block would leave what a block had counted for a fragment without its parent, which is never taken back then.
+What is left to try is for a block to note how far each region had answered, and for each anchor to be dated by the model that asked for it. That changes two formats.
 
-**Tests.** `TestLateCallsAreJoinedAgainThoughOnlyOneOfTwoBlocksHasThem` is expected to fail.
+**Tests.** `TestLateCallsAreJoinedAgainThoughTheirAnswerCameAfterTheBlock` is expected to fail. `TestLateCallsAreJoinedAgainThoughOnlyOneOfTwoBlocksHasThem` failed 3 runs of 3 without the second fix.
 `TestLateCallsOfFoldedWindowsAreJoinedAgain` in `internal/center/ledger` wants the exact count after two losses. With the first fix, five of the six cases that it then had failed, and all six counted twice with the subtraction left out.

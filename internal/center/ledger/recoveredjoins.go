@@ -47,10 +47,36 @@ type lateBlock struct {
 	Joined  []byte
 }
 
+// joinAgainFrom returns the first window whose model's late calls a recovery may have to join again.
+func (c *checkpoint) joinAgainFrom(r *Region) time.Time {
+	return clock.Later(c.Joined.Add(-r.reach()), c.Horizon.Recovered.Joins)
+}
+
+// dropUnevenParents leaves one version of the joins from a time on over each folded window, where it can. The blocks over a window are
+// made one by one, so they may have different joins, and what is joined again can make up for only one of them.
+// A parent whose steps all have their own blocks can be made again from those, so it goes.
+func (r *Region) dropUnevenParents(since time.Time) {
+	uneven := func(parent *Block) bool {
+		differs := func(b *Block) bool {
+			return !b.Through.Equal(parent.Through) && clock.Later(b.Through, parent.Through).After(since)
+		}
+		for level := range parent.Level {
+			if slices.ContainsFunc(r.blocks.overlapping(false, level, parent.Start, parent.end()), differs) {
+				return true
+			}
+		}
+		return false
+	}
+	for level := levels - 1; level > 0; level-- {
+		r.blocks.sums[level] = slices.DeleteFunc(r.blocks.sums[level], func(b *Block) bool {
+			return r.replaceable(b) && !b.end().After(r.Horizon.Folded) && uneven(b)
+		})
+	}
+}
+
 // findJoins notes which joins the blocks of the folded windows may have. r is the region as it will be once it has taken in the checkpoint.
 func (c *recovery) findJoins(r *Region, saved *checkpoint) {
-	c.Joined, c.Late = saved.Joined, nil
-	c.Joins = clock.Later(saved.Joined.Add(-r.reach()), saved.Horizon.Recovered.Joins)
+	c.Joined, c.Joins, c.Late = saved.Joined, saved.joinAgainFrom(r), nil
 	note := func(b *Block) {
 		switch {
 		case b.Details || b.end().After(r.Horizon.Folded):

@@ -156,9 +156,8 @@ func (c center) callsFromA() (joined uint64, marked bool) {
 	return joined, slices.ContainsFunc(answer.Incomplete, func(m mark.Mark) bool { return m.Reason.Code == mark.JoinsLost })
 }
 
-// The center stops when the block of ten minutes has been made again with a late call's join, and the hour's has not.
+// L510: the center stops when the block of ten minutes has been made again with a late call's join, and the hour's has not.
 func TestLateCallsAreJoinedAgainThoughOnlyOneOfTwoBlocksHasThem(t *testing.T) {
-	testenv.KnownBug(t, "L510", "0 calls are joined")
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cfg, disk, etcd := ledger.Config{RecordBytes: 1 << 10, Limits: fewRecords.Limits}, vfs.NewMem(), coord.NewMem(1)
@@ -185,6 +184,38 @@ func TestLateCallsAreJoinedAgainThoughOnlyOneOfTwoBlocksHasThem(t *testing.T) {
 		c.deliverIdle(191, 193)
 		if joined, _ := c.callsFromA(); joined != 1 {
 			t.Errorf("%d calls are joined", joined)
+		}
+	})
+}
+
+// L510: the block is made when both models have been joined, and the caller's region has yet to answer.
+func TestLateCallsAreJoinedAgainThoughTheirAnswerCameAfterTheBlock(t *testing.T) {
+	testenv.KnownBug(t, "L510", "after the recovery, 0 calls are joined")
+	cfg := ledger.Config{RecordBytes: 1 << 10, Limits: fewRecords.Limits}
+	run(t, cfg, func(t *testing.T, c center) {
+		time.Sleep(time.Until(at(200)))
+		caller := withheld(t, 178, half(span.KindClient))
+		c.deliverIdle(0, 1)
+		c.Deliver("r2", caller)
+		for region, kind := range map[string]span.Kind{"r1": span.KindServer, "r2": span.KindClient} { // the block is made again for this call's join
+			other := half(kind)
+			other.ID[0], other.Spans[0].Op = 1, span.NewOp("other in "+region, "op", kind)
+			c.Deliver(region, spool.Window{Start: at(179), Model: querytest.Fit(t, time.Minute, other)})
+		}
+		c.Deliver("r1", halfOfACall(t, 180, span.KindServer))
+		c.deliverIdle(181, 182)
+		c.deliverIdle(190, 191)
+		c.answer("r2", caller)
+		time.Sleep(time.Minute)
+		if joined, _ := c.callsFromA(); joined != 1 {
+			t.Fatalf("at first %d calls are joined", joined)
+		}
+		c = c.anew(c.Disk.Clone(), cfg)
+		c.deliverIdle(191, 193)
+		c.answer("r2", caller)
+		time.Sleep(time.Minute)
+		if joined, _ := c.callsFromA(); joined != 1 {
+			t.Errorf("after the recovery, %d calls are joined", joined)
 		}
 	})
 }

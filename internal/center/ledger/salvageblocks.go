@@ -196,7 +196,7 @@ func (l *Ledger) recoverTo(ctx context.Context, r *Region, found namelessHistory
 // restore returns the region with the blocks and the marks that a checkpoint leaves it, and the changes that give r the same.
 func (h namelessHistory) restore(r *Region, saved *checkpoint, horizon Horizon) (*Region, [][]coord.Op) {
 	next := saved.region(r.Name, horizon)
-	changes, lost := h.restoreBlocks(r, next, saved.blocks())
+	changes, lost := h.restoreBlocks(r, next, saved)
 	lost[pastNoDetails] = append(lost[pastNoDetails], r.pastRuns(pastNoDetails, time.Time{}, r.Next)...)
 	next = next.with(lost, nil)
 	return next, append(changes, r.replacePast(next, saved.Horizon.Deleted)...)
@@ -218,11 +218,11 @@ func (r *Region) forgotten(other *Region) []*Record {
 
 // restoreBlocks sets next.blocks, to those that were found and those of r that are still good. It returns the changes that
 // give r the same, and the marks for what a checkpoint lists and no block has.
-func (h namelessHistory) restoreBlocks(r, next *Region, listed map[blockID]time.Time) (changes [][]coord.Op, lost pastMarks) {
+func (h namelessHistory) restoreBlocks(r, next *Region, saved *checkpoint) (changes [][]coord.Op, lost pastMarks) {
 	folded := func(b *Block) bool {
 		return b.Start.Before(next.Horizon.Folded) || b.Details && b.Start.Before(next.Horizon.Models)
 	}
-	all, forgotten := map[blockID]*Block{}, r.forgotten(next)
+	all, listed, forgotten := map[blockID]*Block{}, saved.blocks(), r.forgotten(next)
 	var standIns []*Block
 	for b := range r.blocks.all {
 		switch {
@@ -250,6 +250,7 @@ func (h namelessHistory) restoreBlocks(r, next *Region, listed map[blockID]time.
 			*list = slices.Insert(*list, at, b)
 		}
 	}
+	next.dropUnevenParents(saved.joinAgainFrom(next))
 	for b := range next.blocks.all {
 		c, old := &change{region: r.Name}, r.blocks.find(b.id())
 		if old == nil || old.File.Name != b.File.Name {
