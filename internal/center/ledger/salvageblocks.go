@@ -197,7 +197,7 @@ func (l *Ledger) recoverTo(ctx context.Context, r *Region, found namelessHistory
 func (h namelessHistory) restore(r *Region, saved *checkpoint, horizon Horizon) (*Region, [][]coord.Op) {
 	next := saved.region(r.Name, horizon)
 	changes, lost := h.restoreBlocks(r, next, saved)
-	lost[pastNoDetails] = append(lost[pastNoDetails], r.pastRuns(pastNoDetails, time.Time{}, r.Next)...)
+	lost[pastNoDetails] = append(lost[pastNoDetails], r.stillLacksDetails(next)...)
 	next = next.with(lost, nil)
 	return next, append(changes, r.replacePast(next, saved.Horizon.Deleted)...)
 }
@@ -228,12 +228,12 @@ func (h namelessHistory) restoreBlocks(r, next *Region, saved *checkpoint) (chan
 		switch {
 		case folded(b) && len(overlapping(forgotten, b.Start, b.end())) > 0:
 			standIns = append(standIns, b)
-		case !folded(b) || !b.Through.Before(listed[b.id()]):
+		case !folded(b) || !superseded(b, listed):
 			all[b.id()] = b
 		}
 	}
 	for id, b := range h.blocks {
-		if !b.Through.Before(listed[id]) && (folded(b) || b.Details && b.Level == 0 && all[id] == nil) {
+		if !superseded(b, listed) && (folded(b) || b.Details && b.Level == 0 && all[id] == nil) {
 			all[id] = b
 		}
 	}
@@ -267,6 +267,38 @@ func (h namelessHistory) restoreBlocks(r, next *Region, saved *checkpoint) (chan
 		}
 	}
 	return changes, lost
+}
+
+// superseded reports whether a checkpoint lists a later version of a block, or of the one to which the block had been left.
+// The block may then lack late spans whose records are gone.
+func superseded(b *Block, listed map[blockID]time.Time) bool {
+	for level := b.Level; level < levels; level++ {
+		if through, ok := listed[idAt(b.Details, level, b.Start)]; ok {
+			return b.Through.Before(through)
+		}
+	}
+	return false
+}
+
+// stillLacksDetails returns those of r's marks for missing details that hold with next's blocks. r may have expired models
+// while it waited for its recovery. A block that was made after r's last window is not r's own, and has their details.
+func (r *Region) stillLacksDetails(next *Region) (runs []Range) {
+	var earlier, later []*Record
+	for _, b := range slices.Concat(next.blocks.details[:]...) {
+		if period := (&Record{Start: b.Start, End: b.end()}); b.Through.After(r.Next) {
+			later = append(later, period)
+		} else {
+			earlier = append(earlier, period)
+		}
+	}
+	whole := without(apart(later), apart(earlier))
+	for _, run := range r.pastRuns(pastNoDetails, time.Time{}, r.Next) {
+		for _, part := range without([]*Record{{Start: run.Start, End: run.End}}, whole) {
+			run.Start, run.End = part.Start, part.End
+			runs = append(runs, run)
+		}
+	}
+	return runs
 }
 
 // markUncovered adds the marks for what only a missing block had, of some that were listed.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tracefold/internal/base/vfs"
@@ -142,6 +143,67 @@ func TestTheFilesOfFoldedWindowsDoNotCountAgain(t *testing.T) {
 		c.expectHistory(100, want)
 		if files, named := len(c.Disk.Files()), c.Store.Stats().Files; files != named {
 			t.Errorf("%d files are on the disk, and %d named", files, named)
+		}
+	})
+}
+
+// L1264: a node that was away still has a block of ten minutes. That was left to its hour meanwhile, which then got a late span.
+func TestABlockThatWasLeftToItsParentDoesNotCountAgain(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		time.Sleep(time.Until(at(400)))
+		deliver := func(i int, ends ...int) {
+			c.Deliver("r1", c.window(i, ends...))
+			time.Sleep(time.Minute)
+		}
+		deliver(0, 0)
+		deliver(20)
+		old := c.Disk.Clone()
+		deliver(21)
+		c = c.anew(c.Disk, querytest.Within(ledger.Limits{RetainModels: time.Hour, RetainSteps: [...]time.Duration{time.Hour, 0, 0}}))
+		deliver(185)
+		deliver(186, 2)
+		deliver(399)
+		if r := c.Ledger.Cached().Region("r1"); r.Record(at(186)) != nil || len(r.CoarseRuns(at(0), at(10))) == 0 {
+			t.Fatalf("the late span is not in the hour's block alone: %+v", r.Horizon)
+		}
+		c.Stop()
+		copyFiles(t, old, c.Disk)
+		c = c.anew(c.Disk, ledger.Config{})
+		deliver(400)
+		answer, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{From: at(0), To: at(10)}})
+		if err != nil || len(answer.Series) != 1 || answer.Series[0].Points[0].Count != 4 {
+			t.Errorf("two calls of two spans read as %+v, %v", answer, err)
+		}
+	})
+}
+
+// D1265: ages count from the newest window of any region, so a region whose recovery comes last may expire models meanwhile.
+func TestDetailsThatARecoveryBringsBackDoNotShowAsExpired(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cfg := querytest.Within(ledger.Limits{RetainModels: time.Hour, RetainDetails: day, RetainSteps: [...]time.Duration{time.Hour, 0, 0}})
+		disk, etcd := vfs.NewMem(), coord.NewMem(1)
+		c := center{querytest.OnEtcd(t, disk, etcd, cfg), disk, t}
+		gaps := func() []ledger.Range { return c.Ledger.Cached().Region("r1").DetailGaps(at(0), at(1)) }
+		time.Sleep(time.Until(at(300)))
+		c.Deliver("r1", c.window(0, 0))
+		backup, old := etcdWith(listEtcd(t, etcd)), disk.Clone()
+		c.Deliver("r1", c.window(299))
+		time.Sleep(time.Hour)
+		c.Stop()
+
+		copyFiles(t, old, disk)
+		putBack := takeAll(t, disk, "checkpoint/r1-")
+		c = center{querytest.OnEtcd(t, disk, backup, cfg), disk, t}
+		c.Deliver("r2", c.window(299))
+		if time.Sleep(time.Minute); len(gaps()) == 0 {
+			t.Fatal("the model did not expire before the recovery")
+		}
+		c.Stop()
+		putBack(disk)
+		c = center{querytest.OnEtcd(t, disk, backup, cfg), disk, t}
+		if time.Sleep(5 * time.Minute); len(gaps()) > 0 {
+			t.Errorf("the details have the gaps %v", gaps())
 		}
 	})
 }
