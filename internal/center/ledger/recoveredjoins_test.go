@@ -197,12 +197,13 @@ func TestLateCallsAreJoinedAgainThoughTheirAnswerCameAfterTheBlock(t *testing.T)
 		caller := withheld(t, 178, half(span.KindClient))
 		c.deliverIdle(0, 1)
 		c.Deliver("r2", caller)
-		for region, kind := range map[string]span.Kind{"r1": span.KindServer, "r2": span.KindClient} { // the block is made again for this call's join
+		c.Deliver("r1", halfOfACall(t, 179, span.KindServer))
+		// The block must have this later call's join by the next step of folding, and so says that the models above were joined too.
+		for region, kind := range map[string]span.Kind{"r1": span.KindServer, "r2": span.KindClient} {
 			other := half(kind)
 			other.ID[0], other.Spans[0].Op = 1, span.NewOp("other in "+region, "op", kind)
-			c.Deliver(region, spool.Window{Start: at(179), Model: querytest.Fit(t, time.Minute, other)})
+			c.Deliver(region, spool.Window{Start: at(180), Model: querytest.Fit(t, time.Minute, other)})
 		}
-		c.Deliver("r1", halfOfACall(t, 180, span.KindServer))
 		c.deliverIdle(181, 182)
 		c.deliverIdle(190, 191)
 		c.answer("r2", caller)
