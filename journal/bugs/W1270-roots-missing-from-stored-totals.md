@@ -17,3 +17,5 @@ Other queries read the totals as before. A query of roots reads more bytes for t
 To always read roots from the table of operations is simplest, but slows Drilldown's first screen for good.
 
 **Tests.** `TestFrozenDirectories/frozen-0ab53f81` compares the count of roots with the export, and `TestWhatIsMadeOfVersion8MarksRootsInItsTotals` covers blocks and trimmed files. Both fail without the fix.
+
+A center of 0ab53f81 with 18 minutes of the messy workload in two regions was also upgraded by hand. Its 13,630 roots were the same by service and by status as that release had counted in the rings.

@@ -22,7 +22,7 @@ func printBucket(ctx context.Context, node access.Client, w io.Writer) error {
 	var refused *access.StatusError
 	err := node.GetJSON(ctx, "/tracefold/v1/bucket", &answer)
 	if errors.As(err, &refused) && refused.Code == http.StatusNotFound {
-		return nil // a center of release 1672ed94 or earlier
+		return nil // a center of release 0ab53f81 or earlier
 	}
 	b := answer.Bucket
 	if err != nil || b == nil {
