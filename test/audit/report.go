@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -173,7 +174,7 @@ func (a Answer) describeRow(operation string) string {
 func (a Answer) caveats() string {
 	list := func(runs []Run) (texts []string) {
 		for _, r := range runs {
-			texts = append(texts, fmt.Sprintf("%s to %s: %s", clock(r.Start), clock(r.End), r.State+r.Reason))
+			texts = append(texts, fmt.Sprintf("%s to %s: %s", clock(r.Start), clock(r.End), cmp.Or(r.Reason, r.State)))
 		}
 		return texts
 	}
