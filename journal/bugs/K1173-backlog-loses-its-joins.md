@@ -1,6 +1,6 @@
 # K1173: the backlog after a cut lost its joins, though the spool had room
 
-**Status:** fixed.
+**Status:** partly fixed: a backlog that is sealed before the center takes models again is still coarsened to its share.
 
 **Found by** `TestLinkCutUntilTheSpoolIsFull` in CI, and traced by a model-run tester, who took the test's check for the fault.
 
@@ -22,4 +22,9 @@ The senders' backlog then goes into one or two models. In two runs of three, suc
 **Cost.** A region may push back while a large model waits for room, where it used to coarsen. If the link fails just after such a model, the next windows have less room to share.
 A backlog that is larger than the whole bound, or than half the link, is still coarsened and flagged.
 
+**What is left.** With the fix, the backlog's model kept all its detail in ten runs of ten, at 360 to 380 kB. In an eleventh, the machine stalled the edges for 25 s during the cut, so the backlog came just as the link did.
+Its model gave up its joins, and 28 of 2,044 calls were missing, with their mark. That is close to the failure in CI. By the logs, the spool then held five models, and the link had only just come back.
+The next thing to try is to give every model the whole bound, and to fall back on the share only after its commit has waited some minutes. That needs a limit in the leader's `awaitRoom`, and would replace the watch on confirmations.
+
 **Tests.** `TestABacklogAfterACutKeepsItsDetail` in `test/sim`. Its second case fails if only an empty spool counts.
+Expected to fail: `TestABacklogDuringACutKeepsItsDetail`.

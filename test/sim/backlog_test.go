@@ -47,3 +47,22 @@ func TestABacklogAfterACutKeepsItsDetail(t *testing.T) {
 		})
 	}
 }
+
+// The spool has room for this model and for all that follow it before the link is back.
+func TestABacklogDuringACutKeepsItsDetail(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	testenv.KnownBug(t, "K1173", `a model is coarsened`)
+	simulateNow(t, 92, 3, func(c *config.Node) { c.Window, c.SpoolBytes = time.Minute, 24_000 }, func(w *world) {
+		w.oracle.finish()
+		w.untilSecond(0)
+		w.cutLink()
+		w.bushy(w.rng, 100)
+		time.Sleep(150 * time.Second)
+		w.bushy(w.rng, 1500)
+		time.Sleep(time.Minute)
+		if windows := w.settle(); slices.ContainsFunc(windows, func(w window) bool { return w.Coarsened }) {
+			w.t.Errorf("a model is coarsened: %+v", windows)
+		}
+	})
+}
