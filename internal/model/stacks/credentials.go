@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"regexp"
 	"strings"
 
 	"tracefold/internal/span/redact"
@@ -25,7 +26,18 @@ func withoutCredentials(text string) string {
 			return head + `:"` + clean
 		}
 	}
+	if isPieceOfText(text) {
+		return redact.Text(text)
+	}
 	return redact.Name.Redact(text)
+}
+
+// setting matches the start of "Password=x", and not Ruby's "password=" or C++'s "operator=(…)".
+var setting = regexp.MustCompile(`^[\w ]+=[^ =(]`)
+
+// isPieceOfText reports whether a frame is what a semicolon in folded text has cut off a command line or a thread's name.
+func isPieceOfText(frame string) bool {
+	return strings.HasPrefix(frame, " ") || strings.HasSuffix(frame, `"`) || strings.Contains(frame, " --") || strings.IndexByte(frame, '=') > 0 && setting.MatchString(frame)
 }
 
 // blanker blanks the texts of one profile, unless they are to stay as they were sent.

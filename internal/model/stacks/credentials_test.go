@@ -65,6 +65,15 @@ func TestAStoredFrameShowsWithoutItsCredential(t *testing.T) {
 	}
 }
 
+// X1320: these are what is left of a command line or a thread's name after a semicolon. The password does not look like a key.
+func TestAPieceOfAFrameLosesItsCredential(t *testing.T) {
+	for _, piece := range []string{"Pwd=correcthorse", ` python app.py --password correcthorse"`, "app --password correcthorse", `mysql -pcorrecthorse"`, "password=correcthorse tid=7]"} {
+		if shown := CountedAs(piece); strings.Contains(shown, "correcthorse") {
+			t.Errorf("it shows as %s", shown)
+		}
+	}
+}
+
 // The figures are what 0ab53f81 gives. A resend across an upgrade must find them.
 func TestFramesWithCredentialsKeepTheirStoredFingerprint(t *testing.T) {
 	for _, meta := range []Meta{{}, {TotalsOnly: true}} {
