@@ -235,11 +235,11 @@ func writeSignInFiles(n written) (err error) {
 	return err
 }
 
-// writeSecret writes a file that lies in a node's directory, and leaves any other to its owner.
+// writeSecret writes a new file in a node's directory. One that is there already, or lies elsewhere, is left to its owner.
 func writeSecret(home, file, secret string) error {
-	if !filepath.IsLocal(file) {
+	path := filepath.Join(home, file)
+	if _, err := os.Stat(path); err == nil || !filepath.IsLocal(file) {
 		return nil
 	}
-	path := filepath.Join(home, file)
 	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(secret+"\n"), 0o600))
 }

@@ -22,6 +22,17 @@ type written struct {
 	home string
 }
 
+// asWritten returns the node with the paths of its data and secrets relative again, where they lie in its directory.
+func (n written) asWritten() config.Node {
+	n.SignIn = n.SignIn.Clone()
+	for _, path := range append(slices.Collect(maps.Values(n.SignInFiles())), &n.DataDir, &n.TokenFile, &n.MonitorTokenFile) {
+		if inHome, err := filepath.Rel(n.home, *path); *path != "" && err == nil && filepath.IsLocal(inHome) {
+			*path = inHome
+		}
+	}
+	return n.Node
+}
+
 // existing returns the nodes under dir, which need not exist.
 func existing(dir string) (nodes []written, err error) {
 	if dir, err = filepath.Abs(dir); err != nil {
@@ -107,7 +118,7 @@ func typical(n config.Node, nodes []written) (like config.Node) {
 
 // joining returns n with the settings of a node of its group.
 func joining(n config.Node, like written) config.Node {
-	old := like.Node
+	old := like.asWritten()
 	old.Name = n.Name
 	old.Zone, old.Peers = "", nil
 	old.Peer = n.Peer
@@ -119,18 +130,16 @@ func joining(n config.Node, like written) config.Node {
 		old.Listen = ""
 	}
 	n.TLS.Serve = old.TLS.Serve
-	old.SignIn = old.SignIn.Clone()
-	for _, path := range append(slices.Collect(maps.Values(old.SignInFiles())), &old.DataDir) {
-		if inHome, err := filepath.Rel(like.home, *path); err == nil && filepath.IsLocal(inHome) {
-			*path = inHome // as it was written
-		}
-	}
 	old.TLS = n.TLS
 	// A group that uses TLS and has no token takes only certificates, and so does its new node.
-	if old.TokenFile != "" || !old.TLS.Serve {
+	if old.TokenFile != "" {
+		old.TokenFile = tokenFile
+	} else if !old.TLS.Serve {
 		old.TokenFile = n.TokenFile
 	}
-	if old.MonitorTokenFile != "" || !old.TLS.Serve {
+	if old.MonitorTokenFile != "" {
+		old.MonitorTokenFile = monitorTokenFile
+	} else if !old.TLS.Serve {
 		old.MonitorTokenFile = n.MonitorTokenFile
 	}
 	return old

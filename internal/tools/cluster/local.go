@@ -131,12 +131,12 @@ func (l Local) choosePorts(claims *Claims) (p ports, err error) {
 }
 
 // keepProtections gives nodes what their files under dir say of dropped keys, dimensions and who may come in.
-// Those files are about to be written anew. The paths of secrets are absolute once loaded, so the secrets stay as they are.
+// Those files are about to be written anew.
 func keepProtections(dir string, nodes []config.Node) error {
 	all, err := existing(dir)
 	for _, old := range all {
 		if i := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == old.Name }); i >= 0 {
-			n := &nodes[i]
+			n, old := &nodes[i], old.asWritten()
 			n.DropKeys, n.Dimensions = union(n.DropKeys, old.DropKeys), union(n.Dimensions, old.Dimensions)
 			n.SignIn, n.ViewerTokenFile = old.SignIn, old.ViewerTokenFile
 			n.TokenFile, n.MonitorTokenFile = cmp.Or(old.TokenFile, n.TokenFile), cmp.Or(old.MonitorTokenFile, n.MonitorTokenFile)

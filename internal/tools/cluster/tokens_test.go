@@ -58,6 +58,21 @@ func TestAnAddedNodeHasTheTokensOfItsGroup(t *testing.T) {
 	}
 }
 
+// X1321.
+func TestANodeThatJoinsAGroupOnLoopbackGetsItsTokensToo(t *testing.T) {
+	dir, layout := t.TempDir(), Layout{Centers: []Host{host("127.0.0.1")}, Settings: config.Node{Window: time.Minute, DataDir: "data"}}
+	layout.Regions = []Region{{Name: "r", Edges: []Host{host("127.0.0.2")}}}
+	_, err := layout.Update(dir, nil)
+	err = errors.Join(err, os.WriteFile(filepath.Join(dir, "center-1", "own"), []byte("secret"), 0o600), config.Set(filepath.Join(dir, "center-1", ConfigFile), "token_file", "own"))
+	layout.Centers = append(layout.Centers, host("127.0.0.3"))
+	if _, failed := layout.Update(dir, nil); err != nil || failed != nil {
+		t.Fatal(err, failed)
+	}
+	if n, err := config.Load(filepath.Join(dir, "center-2", ConfigFile), ""); err != nil || n.Token != "secret" {
+		t.Errorf("the new node has the tokens %q: %v", n.Token, err)
+	}
+}
+
 // Y1195.
 func TestALocalClusterKeepsWhoMayComeIn(t *testing.T) {
 	local := Local{Dir: t.TempDir(), Regions: 1, Edges: 1, Centers: 1, Settings: config.Node{Window: time.Minute}}
@@ -70,7 +85,11 @@ func TestALocalClusterKeepsWhoMayComeIn(t *testing.T) {
 	if _, failed := local.prepare(t.Context(), claims); err != nil || failed != nil {
 		t.Fatal(err, failed)
 	}
-	if n, err := config.Load(path, ""); err != nil || n.SignIn.Proxy == nil || n.SignIn.Proxy.Token != "of-the-proxy" || n.Token != "of-a-script" {
+	moved := filepath.Join(local.Dir, "moved") // D1322
+	if err := os.Rename(home, moved); err != nil {
+		t.Fatal(err)
+	}
+	if n, err := config.Load(filepath.Join(moved, ConfigFile), ""); err != nil || n.SignIn.Proxy == nil || n.SignIn.Proxy.Token != "of-the-proxy" || n.Token != "of-a-script" {
 		t.Errorf("after a second start, the center has %+v and the token %q: %v", n.SignIn, n.Token, err)
 	}
 }
