@@ -110,7 +110,7 @@ func runAlone(t *testing.T, limit time.Duration) (failed bool, output string) {
 	})
 	child.Env = append(os.Environ(), strictSwitch+"=1", "TMPDIR="+dir)
 	// A test that panics leaves its own children behind, so they get a group that can be ended.
-	child.SysProcAttr, child.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
+	child.SysProcAttr, child.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, 20*time.Second // a busy machine can take seconds to read the last output
 	out, err := child.CombinedOutput()
 	if child.Process != nil {
 		_ = syscall.Kill(-child.Process.Pid, syscall.SIGKILL) // fails if none is left

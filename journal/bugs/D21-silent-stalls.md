@@ -45,3 +45,6 @@ It happened again when a full run began beside ten scripts of faults and other b
 Six tests and five scripts failed, all within the same six minutes, with etcd's writes timing out on every node. Those scripts passed once the disk was free.
 
 A later run failed the audit for such unmarked windows, so they are now listed as [W205](W205-timeouts-leave-no-mark.md).
+
+A third time, the clusters' files were in memory, so the disk was not the cause. The load average was between 400 and 1,000, and seven tests on real processes failed within the same five minutes.
+Their regions took 20 to 35 s to commit each window of 5 s, and one center lost its own quorum. The one audit among them found only exports that timed out. One test failed because its parent gave up reading its output after a second, and that wait is now 20 s.
