@@ -31,6 +31,10 @@ func TestTheGuideOnTheDemo(t *testing.T) {
 	if r := newGuideReader(t, guideToTheDemo); r != nil {
 		r.mustRun("ip link set lo up")
 		r.follow()
+		for _, service := range []string{"shop-go", "shop-node", "shop-python", "shop-java"} { // each recipe gives its profiles the version
+			r.run(codeBlock{page: service, kind: "sh", prints: regexp.MustCompile(`of [\d.]*[1-9][\d.]*[a-z]+ total`),
+				text: `go tool pprof -top -nodecount 1 "$CENTER/tracefold/v1/profile?version=$SERVICE_VERSION&service=` + service + `"`})
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ func run() error {
 		ServerAddress:   os.Getenv("EDGE"),
 		HTTPHeaders:     map[string]string{"Authorization": "Bearer " + os.Getenv("TOKEN")},
 		ProfileTypes:    []pyroscope.ProfileType{pyroscope.ProfileCPU},
+		Tags:            map[string]string{"version": os.Getenv("SERVICE_VERSION")},
 	})
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ Pyroscope.init({
   appName: process.env.OTEL_SERVICE_NAME,
   serverAddress: process.env.EDGE,
   authToken: process.env.TOKEN,
+  tags: { version: process.env.SERVICE_VERSION ?? "" },
   flushIntervalMs: 10000,
   wall: { collectCpuTime: true },
 });
