@@ -7,4 +7,4 @@
 `operating.md` allows five voters. `leave` refuses a voter, but Kubernetes stops a pod whose hook fails.
 The guide then says to delete its volume. Three of five voters remain, and the budget still allows one eviction.
 
-**Tests.** None.
+**Tests.** `upkeep/shrunk_group_keeps_dead_voters` is expected to fail. It runs `leave` as the hook does, but without Kubernetes, so a fix that is only in `--if-scaled-down` must give it an API server.

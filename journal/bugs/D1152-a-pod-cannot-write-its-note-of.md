@@ -7,4 +7,4 @@
 The note goes beside the configuration, which is a read-only ConfigMap. The node only warns.
 After a change of voters, three pods with empty volumes can begin a new group while the others are down.
 
-**Tests.** None.
+**Tests.** `TestAPodCanWriteItsNoteOfTheVoters` in `test/chart` is expected to fail. It loads the rendered configuration and finds the volume that would hold the note. No pod is run.

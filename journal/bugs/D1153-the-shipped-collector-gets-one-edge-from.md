@@ -7,4 +7,4 @@
 It needs a name with every edge's address. The Service has one address, and the certificates lack the headless name.
 So each Collector uses one connection, and one silent edge stops it for 15 s.
 
-**Tests.** None.
+**Tests.** `TestTheChartGivesCollectorsANameForAllEdges` in `test/chart` is expected to fail. It reads the rendered chart, and runs no Collector.

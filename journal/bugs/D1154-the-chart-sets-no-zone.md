@@ -6,4 +6,4 @@
 
 Copies then ignore zones, and one zone can hold every copy of acknowledged spans. Neither page on Kubernetes says so.
 
-**Tests.** None.
+**Tests.** `TestTheChartTellsANodeItsZone` in `test/chart` is expected to fail. It reads the rendered configuration.

@@ -2,7 +2,7 @@
 
 It was also reported as V4.
 
-**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
+**Status:** partly fixed. The [exact counts](../exact-counts.md) are right. The number of calls is as wrong as it was, and now has a doubt.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
@@ -40,3 +40,4 @@ The last option above would also be right. Only a service that gains consumer sp
 **The end of it.** A `receive` span is a poll, and never received, so ten messages are ten polls and ten spans received, whenever they come. An edge whose number has polls in it has the doubt `received-differs`.
 
 **Tests.** `TestAServicesFirstMessagesCountOnce`, `TestFirstMessagesAreReceivedOnceThoughTheirConsumersAreElsewhereAndLater` and the tests of `receives_test.go` in `internal/center`, and `remainders/new_version_polls_count` in `test/cases`.
+`TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater` asks for the right number, and is expected to fail.

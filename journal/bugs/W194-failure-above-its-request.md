@@ -1,6 +1,6 @@
 # W194: a call that fails above a request that succeeded counts as a success
 
-**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
+**Status:** partly fixed. The [exact counts](../exact-counts.md) are right. The number of calls is as wrong as it was, and now has a doubt.
 
 **Found by** a model, while it fixed [W191](W191-request-in-a-callback.md).
 
@@ -19,3 +19,4 @@ An independent test of the fix, run by a model, refuted that with the real `otel
 **Fix.** The outer span is sent with its own status, and the request under it is nested. The edge has the doubt `sent-failed-more` where more of the spans sent have failed than the number says.
 
 **Tests.** "an RPC to an outside host that fails over HTTP" and "an SDK that finds an error in a good response" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center` want both. "an RPC that fails after its token came" guards the number.
+`TestTheNumberOfCallsIsRightForLayersThatDisagree` asks for the right number, and is expected to fail.

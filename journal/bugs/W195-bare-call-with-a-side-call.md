@@ -1,6 +1,6 @@
 # W195: a call that states only its peer is missing if it has a side call
 
-**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
+**Status:** partly fixed. The [exact counts](../exact-counts.md) are right. The number of calls is as wrong as it was, and now has a doubt.
 
 **Found by** a model's reading of that bug's file.
 
@@ -18,3 +18,4 @@ That needs a doubt on an edge that has no calls, which the sums cannot store, an
 **The end of it.** Each span is sent to the peer that it names. An edge can now have a doubt though it has no calls, so the missing one is listed under `edges_without_calls` with `sent-differs`. An SDK that reads a long response from another name gets the same doubt, as its spans are the same.
 
 **Tests.** "a token from its usual path, for a call that states only its peer" and "a token for an outside host whose call states only its peer" in `TestEachCallAndRequestCountsOnceHoweverItIsTracedAndCut` in `internal/center`.
+`TestTheNumberOfCallsIsRightForLayersThatDisagree` asks for the right number, and is expected to fail.

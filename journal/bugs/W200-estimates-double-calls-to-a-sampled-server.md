@@ -1,6 +1,6 @@
 # W200: the estimated graph nearly doubled calls to a server that samples more than its caller
 
-**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
+**Status:** partly fixed. The [exact counts](../exact-counts.md) are right. The number of calls is as wrong as it was, and now has a doubt.
 
 **Found by** an independent test of the clients and the UI, run by a model.
 
@@ -17,3 +17,4 @@ That would fire alerts, which is worse than the bug. The excess also remained if
 **Fix.** What was sent and what was received each have the weights of their own spans, so both estimate 1,600. The merged estimate has the doubt `sampled-apart` wherever the two ends state different rates.
 
 **Tests.** `TestACallWhoseServerSamplesMoreIsEstimatedOnceAtEachEnd` and `TestEachEndHasItsOwnSamplingHoweverItIsTracedAndCut` in `internal/center`. `TestTheServersSideOfSampledCallsHasItsOwnWeight` and `TestAServerThatSamplesMoreAndIsNotNamedKeepsItsEstimate` guard the merged estimate.
+`TestTheEstimatedCallsToAServerThatSamplesMoreAreRight` asks for the right number, and is expected to fail.

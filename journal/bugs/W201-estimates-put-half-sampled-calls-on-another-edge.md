@@ -1,6 +1,6 @@
 # W201: the estimated graph puts a call on another edge if one of its spans was sampled out
 
-**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
+**Status:** partly fixed. The [exact counts](../exact-counts.md) are right. The number of calls is as wrong as it was, and now has a doubt.
 
 **Found by** the model that tried to fix W200, by trying the reverse.
 
@@ -13,3 +13,4 @@
 **Fix.** The estimate of what `cart` sent is 160, and so is that of all that `bank` received. A caller that was sampled out stays unknown. The edge has the doubt `sampled-apart`, and so has the one from `(caller not seen)` or to the address.
 
 **Tests.** `TestCallsWithASpanThatWasSampledOutAreEstimatedByTheOther` in `internal/center`.
+`TestTheEstimatedCallsOfAClientThatSamplesMoreAreOnItsEdge` asks for the right number, and is expected to fail.

@@ -1,6 +1,6 @@
 # W215: an export weakens a cause that spans regions, and does not say so
 
-**Status:** fixed, in that the answer now says what the model does not know. The pair is still not kept.
+**Status:** partly fixed: the answer now says what the model does not know. The pair is still not kept.
 
 **Found by** a model that used the system as an operator would.
 
@@ -29,3 +29,4 @@ A single trace that is unpaired has a warning of its own in Jaeger's API and on 
 **What the mark overstates.** It says "may". Where traits happen to keep a pair, as between two spans that are each alone in their region, the trace is still marked.
 
 **Tests.** `TestATraceThatMayPairValuesOfTwoSpansIsMarked` in `internal/model/regen` fails on 1672ed94. `TestAWarningAfterTheTracesIsPassedOn` is in `internal/tools/export`, `TestATraceThatMayPairValuesSaysSo` in `internal/center/viewer`, and `TestThePageOfATraceThatMayPairValuesSaysSo` in `internal/center/webui`.
+`TestACauseThatTakesValuesOfTwoSpansAlwaysFails` in `internal/model/regen` asks for the pair itself, and is expected to fail.

@@ -1,6 +1,6 @@
 # W80: failed calls to an alias depend on what the center has heard
 
-**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
+**Status:** partly fixed. The [exact counts](../exact-counts.md) are right. The number of calls is as wrong as it was, and now has a doubt.
 
 **Found by** the test that was written for W48.
 
@@ -17,3 +17,4 @@ A reader could move them, as it does for names. But a host's row has its good an
 **Fix.** What was sent depends on its model alone, and stays on the address. The edge to the address has the doubt `failed-at-address` if a service has answered other calls to it in the range.
 
 **Tests.** `TestFailuresAtANewAddressAreSentToItAndMarked` in `internal/center`.
+`TestFailuresAtANewAddressCountForItsService` asks for the right number, and is expected to fail.

@@ -1,6 +1,6 @@
 # W81: messages with only receive spans are lost after consumer spans that were elsewhere
 
-**Status:** fixed by the [exact counts](../exact-counts.md), which are right. The number of calls is as it was, and now has a doubt.
+**Status:** partly fixed. The [exact counts](../exact-counts.md) are right. The number of calls is as wrong as it was, and now has a doubt.
 
 **Found by** the tests that were written for those.
 
@@ -19,3 +19,4 @@ Under five `receive` spans are also still left out beside another process's cons
 **The end of it.** Polls and consumer spans are counted apart. The edge has the doubt `polled-more` if clearly more polls state a message than the number has messages.
 
 **Tests.** `TestAServiceThatDropsItsUntiedConsumerSpansIsMarkedUntilItsEdgeReturns` and `TestMessagesCountOrAreMarkedThoughOnlyAFewHaveConsumerSpans` in `internal/center`.
+`TestMessagesCountThoughOnlyAFewHaveConsumerSpans` asks for the right number, and is expected to fail.
