@@ -21,18 +21,18 @@ func TestTracesAsOtherProgramsSaveThem(t *testing.T) {
 	packed := func(s string) string { return string(encoder.EncodeAll([]byte(s), nil)) }
 	framed := func(s string) string { return string(binary.BigEndian.AppendUint32(nil, uint32(len(s)))) + s }
 	for name, text := range map[string]string{
-		"Tempo":                         saved("batches", "scopeSpans", base64IDs),
-		"Tempo v2":                      `{"trace":` + saved("resourceSpans", "scopeSpans", base64IDs) + `,"metrics":{"inspectedBytes":"1"}}`,
-		"Grafana":                       saved("batches", "instrumentationLibrarySpans", hexIDs),
-		"Jaeger v3":                     `{"result":` + plain + `}`,
-		"one protobuf request":          string(binaryForm),
+		"Tempo":                saved("batches", "scopeSpans", base64IDs),
+		"Tempo v2":             `{"trace":` + saved("resourceSpans", "scopeSpans", base64IDs) + `,"metrics":{"inspectedBytes":"1"}}`,
+		"Grafana":              saved("batches", "instrumentationLibrarySpans", hexIDs),
+		"Jaeger v3":            `{"result":` + plain + `}`,
+		"one protobuf request": string(binaryForm),
 		"Collector, with other signals": `{"resourceMetrics":[{}]}` + "\n" + plain + "\n" + `{"resourceLogs":[{"traceId":""}]}` + "\n" +
 			`{"resourceProfiles":[{}],"dictionary":{"linkTable":[{"spanId":"01"}]}}`, // Y1036
-		"Collector, protobuf":           framed(string(binaryForm)),
-		"Collector, zstd":               framed(packed(plain)),
-		"Collector, protobuf and zstd":  framed(packed(string(binaryForm))),
-		"a zstd file":                   packed(plain),
-		"a zstd file of protobuf":       packed(framed(string(binaryForm))),
+		"Collector, protobuf":          framed(string(binaryForm)),
+		"Collector, zstd":              framed(packed(plain)),
+		"Collector, protobuf and zstd": framed(packed(string(binaryForm))),
+		"a zstd file":                  packed(plain),
+		"a zstd file of protobuf":      packed(framed(string(binaryForm))),
 	} {
 		if got, err := rewrite(strings.NewReader(text)); got != want || strings.Count(got, "eee19b7ec3c1b174") != 2 {
 			t.Errorf("%s: got %q, %v", name, got, err)
