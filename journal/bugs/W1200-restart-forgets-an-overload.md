@@ -8,6 +8,6 @@
 
 **Cause.** A ring notes such a gap only in memory. On disk a gap is a number that is left out between two files, and only a slow or failing disk left one out.
 
-**Fix.** The first request that is kept after any that was not starts a new file, with a number left out before it. A slow disk now takes the same way.
+**Fix.** The next request that is kept after any that was not starts a new file, with a number left out before it. [L1323](L1323-overload-empties-the-ring.md) bounded how often. A slow disk now takes the same way.
 
 **Tests.** `TestARestartRemembersWhatAnOverloadLeftOut` in `internal/edge/ring` failed before. The script is `floods/restart_forgets_what_a_flood_left_out`.

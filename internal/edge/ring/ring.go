@@ -40,6 +40,9 @@ const (
 	// maxQueued is how far the disk may fall behind, besides one request.
 	maxQueued = 32 << 20
 	maxGaps   = 8
+	// An overloaded region still keeps some requests, and a file for each would push all earlier ones out. So gaps start
+	// a file at most every breakEvery. That is less than the distance within which note joins gaps, so none is lost.
+	breakEvery = exact.Lag / 2
 )
 
 var (
@@ -78,8 +81,9 @@ type Ring struct {
 	queue queue
 	since int64 // nothing that came earlier is kept
 	gaps  []exact.Gap
-	// missed is set from when Add leaves a request out until it queues one. That one starts a new file, by which a later run knows of the gap.
-	missed bool
+	// missed is set from when Add leaves a request out until one starts a new file, by which a later run knows of the gap.
+	missed   bool
+	brokeOff int64 // when the last one did
 
 	disk  sync.Mutex // guards the rest
 	spare queue
@@ -102,7 +106,7 @@ type queued struct {
 	record, keys, terms int
 	arrival             int64
 	summary             summary
-	afterGap            bool // some were left out since the request before
+	afterGap            bool // it starts a new file, as some before it were left out
 }
 
 var compressed = sync.Pool{New: func() any { return new([]byte) }}
@@ -145,8 +149,11 @@ func (r *Ring) Add(req intake.Request, b *record.Batch) {
 	q.records = appendRecord(q.records, encoding, now, body)
 	q.keys = appendKeys(q.keys, b)
 	q.terms = append(q.terms, contents.Terms...)
-	q.requests = append(q.requests, queued{len(q.records), len(q.keys), len(q.terms), now, summarize(contents, now), r.missed})
-	r.missed = false
+	afterGap := r.missed && time.Duration(now-r.brokeOff).Abs() >= breakEvery
+	if afterGap {
+		r.missed, r.brokeOff = false, now
+	}
+	q.requests = append(q.requests, queued{len(q.records), len(q.keys), len(q.terms), now, summarize(contents, now), afterGap})
 	if before == 0 || len(q.records) >= flushBytes {
 		select {
 		case r.wake <- struct{}{}:

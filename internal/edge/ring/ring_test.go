@@ -170,6 +170,24 @@ func TestARestartRemembersWhatAnOverloadLeftOut(t *testing.T) {
 	})
 }
 
+// L1323: requests with a credential are kept whole in an overload, between the others.
+func TestAnOverloadThatKeepsSomeRequestsMakesFewFiles(t *testing.T) {
+	cfg := Config{Bytes: 64 << 20}
+	withRing(t, cfg, func(r *rig) {
+		for i := range 2000 {
+			r.slim = i%2 == 1
+			r.add(1, 10)
+		}
+		r.slim = false
+		time.Sleep(time.Minute)
+		r.add(1, 10)
+		r.stop()
+		if r.start(cfg); r.check() != 1001 || len(listFiles(r.disk)) > 6 {
+			t.Errorf("it has %d requests, in %d files", r.check(), len(listFiles(r.disk)))
+		}
+	})
+}
+
 func TestPowerLossAndDamageAreExplained(t *testing.T) {
 	cfg := Config{Bytes: 4 << 20}
 	for seed := range uint64(30) {
