@@ -39,6 +39,9 @@ type stage struct {
 
 const played = 20
 
+// refusedTrace is an id for which the stage answers as a center answers a viewer.
+const refusedTrace = "dead0af7651916cd43dd8448eb211c80"
+
 func newStage(t *testing.T) *stage { return stageWith(t, ledger.Config{}) }
 
 func stageWith(t *testing.T, cfg ledger.Config) *stage {
@@ -67,6 +70,8 @@ func stageWith(t *testing.T, cfg ledger.Config) *stage {
 		case r.URL.Path == "/ui/api/trace" && strings.Contains(r.FormValue("id"), "feed"):
 			s.recalls.Add(1)
 			api.WriteJSON(w, http.StatusNotFound, api.Failure{Error: "asked for " + strings.ReplaceAll(r.FormValue("id"), ",", " then ")})
+		case r.URL.Path == "/ui/api/trace" && r.FormValue("id") == refusedTrace:
+			api.WriteJSON(w, http.StatusForbidden, api.Failure{Error: "only an investigator may see real traces"})
 		default:
 			mux.ServeHTTP(w, r)
 		}

@@ -65,4 +65,8 @@ func TestAFailedOrderIsFoundInABrowser(t *testing.T) {
 	b.search(order, "in every span")
 	b.awaits(".span-row.selected", "POST /orders")
 	b.sees("main", order, "card-payments")
+	for _, when := range []string{"last=1h", "anytime=1"} {
+		b.open(s.center + "/search?value=overwritten&" + when)
+		b.sees("#found", "No span matches", "Not all of r1 was searched: it holds every span only since")
+	}
 }

@@ -46,6 +46,25 @@ func TestTheSearchBoxReadsEachFormOfAnID(t *testing.T) {
 	s.awaits("[role=alert]", "for feed0af7-6519")
 }
 
+func TestAnIDThatIsNoTracesIsSearchedForAsItWasPasted(t *testing.T) {
+	s := newStage(t)
+	const uuid = "1111feed-26fe-45c4-91ec-4f5f2e29376f"
+	for pasted, value := range map[string]string{
+		"order-" + uuid: "order-" + uuid, "order.id=" + uuid: uuid, "ORD-4484730612781571": "ORD-4484730612781571",
+	} {
+		s.open(s.url)
+		s.search(pasted, "Trace")
+		s.text("[role=alert]")
+		s.sees("main", "Spans with the value "+value)
+	}
+
+	// A viewer is not told whether a trace exists.
+	s.open(s.url)
+	s.search(refusedTrace, "Trace")
+	s.sees("[role=alert]", "investigator")
+	s.lacks("main", "No trace was found")
+}
+
 // A real trace can gain spans at any moment, as when a link heals.
 func TestPastingAnIDAgainAsksAgain(t *testing.T) {
 	s := newStage(t)

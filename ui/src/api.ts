@@ -12,7 +12,9 @@ async function request(url: string, signal: AbortSignal): Promise<Response> {
   });
   if (response.ok) return response;
   const failure = (await response.json().catch(() => ({}))) as { error?: string };
-  throw new Error(failure.error ?? `The center answered ${response.status} ${response.statusText}.`);
+  throw new Error(failure.error ?? `The center answered ${response.status} ${response.statusText}.`, {
+    cause: response.status,
+  });
 }
 
 export const get = async <T>(url: string, signal: AbortSignal) =>
@@ -37,6 +39,8 @@ export interface Answer<T> {
   /** While loading, this is the answer to the previous question. */
   data?: T;
   error?: string;
+  /** Whether the error is that the user's role may not ask this. */
+  refused?: boolean;
   loading: boolean;
   /** Whether data answers another question, and does not merely lack the newest windows. */
   outdated?: boolean;
@@ -97,7 +101,7 @@ export function useApi<R extends keyof Answers>(
   const { stamp, opened, refreshes, backlog } = useView();
   const url = params && route + encode(takenBy(route, params));
   const key = `${url} ${once ? opened : stamp} ${params?.to ? backlog : ""}`;
-  const [state, setState] = useState<{ key: string; question?: string; data?: Answers[R]; error?: string }>();
+  const [state, setState] = useState<{ key: string; question?: string; data?: Answers[R]; error?: Error }>();
   useEffect(() => {
     if (!url) return;
     const question = `${location.search} ${refreshes}`;
@@ -108,7 +112,7 @@ export function useApi<R extends keyof Answers>(
     void answer
       .then(
         (data) => wanted && setState({ key, data, question }),
-        (e: Error) => wanted && setState({ key, error: e.message }),
+        (e: Error) => wanted && setState({ key, error: e }),
       )
       .finally(() => waits.delete(wait));
     return () => {
@@ -120,5 +124,6 @@ export function useApi<R extends keyof Answers>(
   if (!url) return { loading: false };
   const loading = state?.key !== key;
   const outdated = loading && state?.question !== `${location.search} ${refreshes}`;
-  return { data: state?.data, error: loading ? undefined : state.error, loading, outdated };
+  const error = loading ? undefined : state.error;
+  return { data: state?.data, error: error?.message, refused: error?.cause === 403, loading, outdated };
 }

@@ -16,16 +16,17 @@ export function TracePage() {
   const answer = useApi("trace", { ...spanFilter(), id: ids.join(), where: params("where") }, true);
   // An order's id can look like a trace's.
   const pasted = { value: param("pasted") };
+  const missing = !!answer.error && !answer.refused;
   return (
     <>
       <OtherIDs />
-      {answer.error && pasted.value && (
+      {missing && pasted.value && (
         <Panel id="found" title={`Spans with the value ${pasted.value}`} note="No trace was found with this id">
           <Found search={pasted} filter={pasted} opens />
         </Panel>
       )}
       <Await answer={answer}>{(trace) => <Waterfall key={trace.span_count} trace={trace} />}</Await>
-      {answer.error && /^\d{15,20}$/.test(pasted.value) && (
+      {missing && /^\d{15,20}$/.test(pasted.value) && (
         <Notice level="info">
           A decimal id, such as Datadog's, has 64 bits. If the trace's own id has 128, it cannot be found by that half.
         </Notice>

@@ -104,6 +104,9 @@ export function Found({ search, filter, opens }: FoundProps) {
   const [view, range] = [useView(), search.from !== undefined];
   const { traces = [], regions = [], notes = [], done } = answer.data ?? {};
   const ofCenter = notes.filter((note) => !regions.some((r) => note.startsWith(`${r.region}: `)));
+  // A search of any time always begins before the rings do, which matters only if it finds nothing.
+  const since = range ? view.from : done && traces.length === 0 ? 0 : Infinity;
+  const ofRegions = regions.flatMap((r) => warnings(r, since));
   const whole = regions.every((r) => r.state === "finished" && r.gaps.length === 0);
   const only = opens && done && whole && traces.length === 1 && link("trace", { ...filter, id: traces[0]!.trace_id });
   const again = (changes: Params) =>
@@ -118,7 +121,7 @@ export function Found({ search, filter, opens }: FoundProps) {
     <Await answer={answer}>
       {() => (
         <>
-          {[...regions.flatMap(warnings), ...ofCenter.map((note) => `Some may be missing: ${note}.`)].map((text) => (
+          {[...ofRegions, ...ofCenter.map((note) => `Some may be missing: ${note}.`)].map((text) => (
             <Notice level="warn">{text}</Notice>
           ))}
           {regions.some((r) => r.state === "budget") && (
@@ -153,8 +156,11 @@ export function Found({ search, filter, opens }: FoundProps) {
   );
 }
 
-const warnings = (r: Covered) =>
+const warnings = (r: Covered, since: number) =>
   [
+    ...(r.held_from && r.state !== "limit" && since < seconds(r.held_from)
+      ? [`it holds every span only since ${clock(seconds(r.held_from))}`]
+      : []),
     ...r.gaps.map((gap) => gap.why),
     ...(r.dropped_keys ?? []).map((key) => `it drops the key ${key}, so no span has it`),
   ].map((why) => `Not all of ${r.region} was searched: ${why}.`);

@@ -2,7 +2,7 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Answers } from "../answers";
 import { useApi } from "../api";
 import { whole } from "../format";
-import { attempts, traceIDs } from "../ids";
+import { attempts, traceIDs, type PastedID } from "../ids";
 import { about, go, link, param, params, spansServices, type Params } from "../url";
 import { useView } from "../view";
 
@@ -75,16 +75,22 @@ function serviceChoices(text: string, known: Known[]) {
   return [...choices.slice(0, maxChoices), { label: `All ${whole(found.length)} that match…`, href: all }];
 }
 
+/** An order's id can be, or hold, what looks like a trace's. This is the value to search for if no trace has these ids. */
+function otherwiseSought(text: string, ids: PastedID[]) {
+  const [{ value }, first] = [sought(text), ids[0]!];
+  if (!first.named && !/\s/.test(value)) return value;
+  return ids.length === 1 && first.readings.length > 1 ? first.text : "";
+}
+
 /** A text may name several traces. The page of each lists the others, so none is passed over in silence. */
 function traceChoices(text: string) {
   const groups = attempts(traceIDs(text)).slice(0, maxChoices);
   return groups.map((group) => {
     const [id, ...or] = group.flatMap((one) => one.readings);
     const also = groups.filter((other) => other !== group).map((other) => other.flatMap((one) => one.readings).join());
-    const pasted = group.length === 1 && (group[0]!.text === text || group[0]!.readings.length > 1);
     return {
       label: `Trace ${group.map((one) => one.text).join(" or ")}`,
-      href: link("trace", { ...about(""), id, or, also, pasted: pasted ? group[0]!.text : "" }),
+      href: link("trace", { ...about(""), id, or, also, pasted: otherwiseSought(text, group) }),
     };
   });
 }
