@@ -39,9 +39,8 @@ func TestOpenUIATraceWithoutOneRegionSaysThatSpansMayBeMissing(t *testing.T) {
 	id := span.TraceID{1, 15: 1}
 	s.postTo(0, exacttest.Request("shop", exacttest.Span{Trace: id, ID: 1, Name: "order", End: time.Now(), Duration: time.Second}))
 	s.postTo(1, exacttest.Request("bank", exacttest.Span{Trace: id, ID: 2, Parent: 1, Name: "pay", End: time.Now(), Duration: ms}))
-	s.awaitWindows(time.Now())
 
-	// A ring that is deleted has lost the span just as one that is overwritten has.
+	// A deleted ring stands in for an overwritten one. It goes at once, before the center can keep its span as an exemplar.
 	edges, lost := s.Select(pki.Edge, "r2"), time.Now()
 	s.kill(edges...)
 	s.must(os.RemoveAll(filepath.Join(edges[0].DataDir, "ring")))
