@@ -58,7 +58,7 @@ func (s *system) runOn(n cluster.Process, line string, env ...string) {
 
 func TestTheManualsBackupRestoresTheCenter(t *testing.T) {
 	testenv.Long(t)
-	s, backups := up(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3}), t.TempDir()
+	s, backups := upOnDisk(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3}), t.TempDir()
 	// deliver sends some load, requires every promise to hold for it, and returns its windows.
 	deliver := func(meanwhile func()) (p period) {
 		time.Sleep(time.Until(time.Now().Truncate(window).Add(window))) // so that it has them to itself

@@ -129,7 +129,7 @@ func (s *system) replayThroughCollectors(faults func()) {
 	await(t, "the Collectors' queues to be counted", func() bool { return s.spansAtCenter() >= distinct+light.Spans })
 	result := s.check(check.Config{ViaCollectors: []string{relayed}})
 	s.requireOnlyFlag(model.GaveUpJoins) // a killed shard forgets the parents that it saw, and says so
-	if result.Unacknowledged > 0 || result.Spans != distinct+light.Spans || distinct >= report.Spans {
+	if result.Unacknowledged > 0 || light.Spans == 0 || result.Spans != distinct+light.Spans || distinct >= report.Spans {
 		t.Errorf("%d spans were replayed, %d of them distinct, beside %d others; %d were checked and %d not acknowledged", report.Spans, distinct, light.Spans, result.Spans, result.Unacknowledged)
 	}
 	if want := int64(len(profiles) * len(s.regions)); profiled.Profiles != want || result.Verdict(check.Profiles).Compared < want {

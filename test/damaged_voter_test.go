@@ -14,7 +14,7 @@ import (
 
 // Nothing restarts the node here: it must come back by itself, in the same process.
 func TestARunningVoterOutlivesDamageToThePagesOfItsKeys(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3})
 	n := s.centers()[0]
 	s.awaitLog(s.edges()[0], "Committed a window")
 	db, err := os.OpenFile(filepath.Join(n.DataDir, "coord/etcd/member/snap/db"), os.O_RDWR, 0)
@@ -43,7 +43,7 @@ func TestARunningVoterOutlivesDamageToThePagesOfItsKeys(t *testing.T) {
 // The test is its supervisor. The audit asks every center all along, and fails on any wrong answer.
 func TestAVoterWithADamagedRootPageRejoinsAndAnswersRight(t *testing.T) {
 	testenv.Long(t)
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.audited(audit.Config{}, func(*audit.Audit) {
 		s.trafficArrives(grace + 2*window)
 		for _, group := range [][]cluster.Process{s.edges(), s.centers()} {

@@ -97,7 +97,7 @@ func (s *system) run(args ...string) string {
 }
 
 func TestKilledEdgeCutLinkAndKilledCenter(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 2, Edges: 3, Centers: 3, Delay: 75 * time.Millisecond})
+	s := upOnDisk(t, cluster.Local{Regions: 2, Edges: 3, Centers: 3, Delay: 75 * time.Millisecond})
 	s.underLoad(45*time.Second, func() {
 		victim, center := s.leader(), s.Select(pki.Center, "")[1]
 		s.link("r2", "cut")
@@ -115,7 +115,7 @@ func TestLeaderPausedPastItsLease(t *testing.T) {
 }
 
 func TestEveryProcessKilledAtOnce(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.underLoad(40*time.Second, func() {
 		trafficFlows(2 * window)
 		s.killFor(window, s.Nodes...)
@@ -123,10 +123,10 @@ func TestEveryProcessKilledAtOnce(t *testing.T) {
 }
 
 func TestVotersReturnWithAnEmptyAndAnOldDisk(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	s.underLoad(45*time.Second, func() {
 		wiped, old := s.leader(), s.Select(pki.Center, "")[0]
-		backup := filepath.Join(t.TempDir(), "backup")
+		backup := filepath.Join(s.dirBesideData(), "backup")
 		s.kill(wiped, old)
 		s.must(os.RemoveAll(wiped.DataDir))
 		s.must(os.CopyFS(backup, os.DirFS(old.DataDir)))

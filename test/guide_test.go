@@ -55,6 +55,7 @@ func TestTheGuideOnHosts(t *testing.T) {
 }
 
 func TestTheGuideOnKubernetes(t *testing.T) {
+	needKubernetes(t)
 	if r := newGuideReader(t, guideToKubernetes); r != nil {
 		k := startKubernetes(t)
 		k.publish("center.tracefold.svc", hubIP)

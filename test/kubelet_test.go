@@ -52,14 +52,19 @@ type kube struct {
 	whenStopping func()
 }
 
+// needKubernetes must come before inOwnNetwork, which cannot tell that the test has skipped itself.
+func needKubernetes(t *testing.T) {
+	for _, program := range []string{"helm", "kube-apiserver", "kube-controller-manager", "etcd"} {
+		testenv.Program(t, program)
+	}
+}
+
 // inOwnNetwork reports whether the test has a network to itself. If not, it runs the test again in one, with env added.
 func inOwnNetwork(t *testing.T, env ...string) bool {
 	if os.Getenv("IN_OWN_NETWORK") != "" {
 		return true
 	}
-	for _, program := range []string{"helm", "kube-apiserver", "kube-controller-manager", "etcd", "ip"} {
-		testenv.Program(t, program)
-	}
+	testenv.Program(t, "ip")
 	if err := exec.Command("unshare", "-nm", "true").Run(); err != nil {
 		testenv.Lacks(t, "this needs root on Linux: %v", err)
 	}

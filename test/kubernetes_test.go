@@ -93,7 +93,8 @@ func (k *kube) service(release, port, token string) (access.Client, *tls.Config)
 
 // The center's certificate is from init, and the region's is as cert-manager would issue it.
 func TestTheChartScalesAndRestartsUnderLoadWithExactCounts(t *testing.T) {
-	if testenv.Long(t); !inOwnNetwork(t) {
+	testenv.Long(t)
+	if needKubernetes(t); !inOwnNetwork(t) {
 		return
 	}
 	k := startKubernetes(t)

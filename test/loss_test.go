@@ -42,7 +42,7 @@ func TestRegionRebuiltFromNothing(t *testing.T) {
 }
 
 func TestRegionRestoredFromABackup(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
 		safe := s.confirmedUntil()
 		s.kill(s.edges()...)
@@ -69,7 +69,7 @@ func TestCenterRebuiltFromNothing(t *testing.T) {
 }
 
 func TestCenterRestoredFromABackup(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
 		safe := s.confirmedUntil()
 		s.kill(s.centers()...)
@@ -132,7 +132,7 @@ func TestThreeNodesOfSevenDeclaredLost(t *testing.T) {
 
 // The region is restored first and delivers, so the restored center never sees where the two histories part.
 func TestRegionAndCenterRestoredFromBackups(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
 		safe := s.confirmedUntil()
 		var restores []func()
@@ -156,7 +156,7 @@ func TestRegionAndCenterRestoredFromBackups(t *testing.T) {
 
 // Neither end remembers anything that the other has lost, so their chain of windows is whole.
 func TestEverythingRestoredFromOneBackup(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	record := s.audited(mayLose, func(a *audit.Audit) {
 		all, safe := append(s.edges(), s.centers()...), s.confirmedUntil()
 		s.kill(all...)

@@ -32,7 +32,7 @@ type mix struct {
 }
 
 func (m mix) run(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 4, Centers: 3, Delay: 75 * time.Millisecond})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 4, Centers: 3, Delay: 75 * time.Millisecond})
 	s.variant = workload.Messy
 	s.audited(audit.Config{}, func(*audit.Audit) {
 		end := time.Now().Add(m.lasts)

@@ -81,7 +81,7 @@ func TestOneOldDiskOfTheCenterLosesNothing(t *testing.T) {
 }
 
 func TestWhatIsLostWhenTheOperatorStopsWaitingIsMarked(t *testing.T) {
-	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	s := upOnDisk(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	record := s.audited(mayLose, func(a *audit.Audit) {
 		safe := s.confirmedUntil()
 		s.link("r1", "cut")
