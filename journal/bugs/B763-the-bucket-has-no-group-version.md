@@ -8,4 +8,6 @@
 
 **Cause.** The group version is in etcd and on each disk, but not in the bucket's snapshots. No release has a second group version yet.
 
-**Tests.** None. The snapshot should state the version, and a rebuild should refuse one that its build does not support.
+**What a fix needs.** The snapshot should state the version, and a rebuild should refuse one that its build does not support.
+
+**Tests.** `bucket/rebuild_ignores_group_version --older` is expected to fail. It shows that the older build rebuilds and serves, but has no file that this build cannot read.

@@ -4,8 +4,8 @@
 
 **Found by** a model that read this journal for what its fixes left, on 0ab53f81.
 
-**How it would show.** The same request comes again within two days, and counts twice in a marked window. That takes a digest that only the center still has while the link is cut, or one of the last windows before the region lost every disk.
+**How it shows.** The same request comes again within two days, and counts twice in a marked window. That takes a digest that only the center still has while the link is cut, or one of the last windows before the region lost every disk.
 
 **Cause.** No copy of its digest can be reached.
 
-**Tests.** None. It was only read, and no test has been written yet.
+**Tests.** `TestAResendThatOnlyTheCenterRemembersCountsOnceDuringACut` in `test/sim` is expected to fail. The second case was only read.

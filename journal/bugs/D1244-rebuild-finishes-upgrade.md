@@ -10,8 +10,8 @@
 
 **How it showed.** The group is at version 1 on the next build. It is wiped and rebuilt, and is at version 2. The older build then ends with "the group has reached version 2".
 
-**Runs.** `rebuild_finishes_upgrade`, which also needs `$TRACEFOLD_NEXT`, the build with `next-release.patch`: 2 of 2, and once with three nodes. The control passes.
+**Runs.** The tester's script, with the build of `next-release.patch`: 2 of 2, and once with three nodes. The control passes.
 
 **Cause.** Empty nodes form a new group, which takes the newest version that they share (`firstVersion` in `node/coord/version.go`) before the bucket is read. The snapshot has no version.
 
-**Tests.** None. It takes a build of a later release, which the scripts do not have.
+**Tests.** `bucket/rebuild_ignores_group_version` is expected to fail.
