@@ -1,6 +1,6 @@
-# L1006: a restored region lost spans if the center kept under ten minutes of sums
+# L1006: a restored region loses spans if the center keeps under ten minutes of sums
 
-**Status:** fixed.
+**Status:** open. A fix was made, and undone.
 
 **Found by** a model-run tester of the core.
 
@@ -9,9 +9,14 @@
 **Cause.** [Coverage](../counted-bytes.md) can judge only data that came after every expired model was sealed. The center does not know a region's grace, so it put that time ten minutes after the last expired window.
 With a shorter history that was always in the future. So the center guessed by writers, and let the new model take the place of early spans that it did not have.
 
-**Fix.** A region seals its windows in order. So all expired windows were sealed by the time that the oldest kept one was applied, and the center takes that time if it is earlier. No format changed.
+**The fix that was undone** is [a patch](../short-history.patch). A region seals its windows in order. So all expired windows were sealed by the time that the oldest kept one was applied, and the center took that time if it is earlier. No format changed.
 
-**What it assumes.** As for folded records, the center's clock is not behind the region's by over a window. And no expired model is of another history whose grace was longer by over a window.
+**What it assumed.** As for folded records, the center's clock is not behind the region's by over a window. And no expired model is of another history whose grace was longer by over a window.
 Otherwise early spans of an expired model could count twice, in marked windows, if a backup still has their segments.
 
-**Tests.** `TestCoverageDecidesThoughTheHistoryIsShort` in `internal/center/ledger` counted one call of two before the fix. `core/short_history_loses_restored_spans` has the steps on real processes.
+**Why it was undone.** It mended the first script, but a model-run tester of it found two things. After a cut of about a minute, a whole backlog has the time of the heal, so the same spans were lost again, in 3 runs of 3. That was reported as L1340.
+Worse, the bound could then jump in the middle of a recovery, which lost spans that were acknowledged after the restore: [L1341](L1341-refused-by-coverage-then-guessed.md).
+
+**What to try next.** Fix L1341 first. Then take the bound from the region's side, as the time at which it sealed the window, which does not move with the link.
+
+**Tests.** `TestCoverageDecidesThoughTheHistoryIsShort` in `internal/center/ledger`, `core/short_history_loses_restored_spans` and `core/short_history_after_a_cut_loses_restored_spans` are expected to fail.

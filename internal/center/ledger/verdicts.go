@@ -69,21 +69,9 @@ func (r *Region) coveredSince(h *Head) (since time.Time) {
 		since = clock.Later(since, rec.AppliedAt)
 	}
 	if !r.Horizon.Sums.IsZero() {
-		since = clock.Later(since, r.expiredSealed())
+		since = clock.Later(since, r.Horizon.Sums.Add(span.MaxEarly))
 	}
 	return since
-}
-
-// expiredSealed returns a time by which all expired windows were sealed, and so by which all the data of their models had arrived.
-// A region seals its windows in order, so they were by the time that a later one was applied.
-func (r *Region) expiredSealed() time.Time {
-	latest := r.Horizon.Sums.Add(span.MaxEarly) // no grace is longer
-	for _, rec := range r.Records[firstAfter(r.Records, r.Horizon.Sums):] {
-		if rec.Lost == "" && !rec.Start.Before(r.Horizon.Sums) {
-			return clock.Earlier(latest, clock.Later(rec.AppliedAt, rec.End))
-		}
-	}
-	return latest
 }
 
 // comparable reports whether coverage alone can tell if an entry's model shares spans with a counted one. If not, writers.go guesses.

@@ -9,10 +9,12 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/coverage"
+	"tracefold/internal/testenv"
 )
 
 // Window 9 has an early call for window 10. A restored region, which has forgotten window 9, then reads on in the same writer's log.
 func TestCoverageDecidesThoughTheHistoryIsShort(t *testing.T) {
+	testenv.KnownBug(t, "L1006", `have a call each, and 1 count`)
 	const grace = 20 * time.Second
 	run(t, querytest.Within(ledger.Limits{RetainModels: 4 * time.Minute, RetainSums: 4 * time.Minute}), func(t *testing.T, c center) {
 		deliver := func(sealer, prev string, i int, ends ...int) (hash string) {
