@@ -21,7 +21,7 @@ Behind the store it is two methods: a read that the disks cannot serve goes to t
 **What may be deleted.** "Whatever the manifest lacks" destroys a history that the center has not read. An uploader deletes only objects that it knew of before it took a snapshot that lacks them, and only after it has stored that snapshot.
 A name is never used twice, so this needs no clock and no fence. If the bucket ever had a later snapshot than the center's own, the center deletes only what its own ledger has named.
 
-**When an object counts as lost.** The first sketch took "no such key" for a lost file. A mistyped path would then have made one query erase the manifest. Now that takes a bucket whose newest snapshot is this center's.
+**When an object counts as lost.** The first sketch took "no such key" for a lost file. A mistyped path would then have made one query erase the manifest. Now that takes a bucket that has this center's snapshot, and none of a later term ([L1243](bugs/L1243-other-bucket-erases-history.md)).
 
 **When a file may leave the disks.** At first that was as soon as it was uploaded. A test that swapped in an empty bucket for ten minutes then lost windows: they were uploaded to the wrong bucket, and left the disks.
 Now nothing is uploaded to a bucket that lacks the center's snapshot, and a file leaves only once a stored snapshot names it.

@@ -226,20 +226,28 @@ func TestAnExportReadsTheBucketInFewRequests(t *testing.T) {
 }
 
 // The center's disks and etcd are put back to a time when some files had left for the bucket, which has deleted them since.
+// The bucket's last snapshot is of the center's own term.
 func TestACenterThatIsOlderThanItsBucketGoesOnCopying(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cfg, b := onlyInABucket()
-		c := center{t: t, Center: querytest.New(t, cfg)}
+		etcd := coord.NewMem(1)
+		var state atomic.Pointer[coord.Entry]
+		etcd.Observe(func(e coord.Entry) {
+			if e.Key == "bucket/state" {
+				state.Store(&e)
+			}
+		})
+		c := center{t: t, Center: querytest.OnEtcd(t, vfs.NewMem(), etcd, cfg)}
 		time.Sleep(time.Minute)
 		c.send(c.chain(0, "a", c.window(0), c.window(1, 1, 1))...)
 		time.Sleep(5 * time.Minute)
 		c.Stop()
-		later := querytest.New(t, cfg)
+		earlier := state.Load()
+		later := c.Restart()
 		time.Sleep(5 * time.Minute)
 		later.Stop()
-		b.With(func() {
-			maps.DeleteFunc(b.Objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "files/") })
-		})
+		etcd.Preload(coord.Put(earlier.Key, earlier.Value))
+		b.dropFiles()
 		c.Center = c.Restart()
 		time.Sleep(5 * time.Minute)
 		status, err := c.Ledger.BucketStatus(t.Context())

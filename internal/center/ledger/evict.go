@@ -28,7 +28,7 @@ const (
 
 // evict takes some of a stored snapshot's files off the disks, until the rest fit. It also has the store forget those that only the bucket still has.
 func (u *uploader) evict(ctx context.Context, files []storedFile) error {
-	if u.cfg.Limits == nil {
+	if u.cfg.Limits == nil || u.doubt != nil {
 		return nil
 	}
 	limits, err := u.cfg.Limits(ctx)

@@ -103,11 +103,7 @@ func (l *Ledger) readBucket(ctx context.Context, name string, offset, n int64, o
 	if !errors.Is(err, bucket.ErrNoObject) {
 		return nil, err
 	}
-	state, doubt := l.bucketState(ctx)
-	if doubt == nil {
-		_, doubt = l.newestSnapshot(ctx, state)
-	}
-	if doubt != nil {
+	if doubt := l.checkRightBucket(ctx); doubt != nil {
 		return nil, errors.Join(err, doubt)
 	}
 	return nil, fmt.Errorf("%w: %w", store.ErrLost, err)

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"maps"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -60,11 +61,7 @@ func TestNoRebuildDeletesAHistoryThatItDidNotStartFrom(t *testing.T) {
 func TestARestoredCenterDeletesNoFileOfTheLaterHistory(t *testing.T) {
 	inBucket(t, func(t *testing.T, c center, cfg ledger.Config, b *oddBucket) {
 		c.send(c.chain(0, "a", c.window(0), c.window(1, 1, 1))...)
-		time.Sleep(5 * time.Minute)
-		c.Stop()
-		later := querytest.New(t, cfg)
-		time.Sleep(5 * time.Minute)
-		later.Stop()
+		rebuildElsewhere(t, c, cfg)
 		var before map[string][]byte
 		b.With(func() { before = maps.Clone(b.Objects) })
 
@@ -99,6 +96,76 @@ func TestAnEmptyCenterWaitsForTheSnapshotOfTheFilesThatItFinds(t *testing.T) {
 		b.With(func() { maps.Copy(b.Objects, snapshots) })
 		if time.Sleep(5 * time.Minute); c.calls() != 2 {
 			t.Errorf("once the snapshot has come, the center has %d calls", c.calls())
+		}
+	})
+}
+
+// rebuildElsewhere stops a center, and has another take a term in its bucket.
+func rebuildElsewhere(t *testing.T, c center, cfg ledger.Config) {
+	time.Sleep(5 * time.Minute)
+	c.Stop()
+	other := querytest.New(t, cfg)
+	time.Sleep(5 * time.Minute)
+	other.Stop()
+}
+
+func (b *oddBucket) dropFiles() {
+	b.With(func() {
+		maps.DeleteFunc(b.Objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "files/") })
+	})
+}
+
+// L1243: a rebuild is rehearsed on a copy of the bucket, and the center then runs with that copy for a while.
+func TestARehearsalsBucketCostsNoData(t *testing.T) {
+	for name, lacksFiles := range map[string]bool{"with all files": false, "without them": true} {
+		t.Run(name, func(t *testing.T) {
+			inBucket(t, func(t *testing.T, c center, cfg ledger.Config, b *oddBucket) {
+				models := c.chain(0, "a", c.window(0), c.window(1, 1, 1), c.window(2, 1))
+				c.send(models[:2]...)
+				time.Sleep(5 * time.Minute)
+				c.Stop()
+				var right map[string][]byte
+				b.With(func() { right = maps.Clone(b.Objects) })
+				rehearsal := querytest.New(t, cfg)
+				time.Sleep(5 * time.Minute)
+				if rehearsal.Stop(); lacksFiles {
+					b.dropFiles()
+				}
+
+				c.Center = c.Restart()
+				c.send(models[2:]...)
+				if time.Sleep(10 * time.Minute); !strings.Contains(bucketError(t, c.Ledger), "may be the wrong one") {
+					t.Errorf("with the rehearsal's bucket, the status is %q", bucketError(t, c.Ledger))
+				}
+				b.With(func() { b.Objects = right })
+				time.Sleep(5 * time.Minute)
+				c.Center = c.Restart()
+				if time.Sleep(5 * time.Minute); c.calls() != 3 || bucketError(t, c.Ledger) != "" || c.Store.Stats().Files > 0 {
+					t.Errorf("with the right bucket there are %d calls and %d files on the disks, and the status is %q", c.calls(), c.Store.Stats().Files, bucketError(t, c.Ledger))
+				}
+			})
+		})
+	}
+}
+
+// The right bucket looks like a rehearsal's to a center that is restored from before a rebuild.
+func TestACenterGoesOnInABucketOfALaterTermOnceTheOperatorHasChosen(t *testing.T) {
+	inBucket(t, func(t *testing.T, c center, cfg ledger.Config, b *oddBucket) {
+		c.send(c.chain(0, "a", c.window(0), c.window(1, 1, 1))...)
+		rebuildElsewhere(t, c, cfg)
+		b.dropFiles()
+		c.Center = c.Restart()
+		if time.Sleep(5 * time.Minute); c.windows(1, 2)[0].State == ledger.Lost {
+			t.Error("a window is lost before the operator has chosen")
+		}
+		named := func() string { return regexp.MustCompile(`snapshots/\S+`).FindString(bucketError(t, c.Ledger)) }
+		must(t, b.Delete(t.Context(), named()))
+		time.Sleep(5 * time.Minute)
+		must(t, b.Put(t.Context(), named(), nil))
+		time.Sleep(5 * time.Minute)
+		status, err := c.Ledger.BucketStatus(t.Context())
+		if err != nil || status.Error != "" || status.Late || c.windows(1, 2)[0].State != ledger.Lost {
+			t.Errorf("the status is %+v, and the window %+v: %v", status, c.windows(1, 2), err)
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (l *Ledger) checkBucketRead(v *View) error {
 	return nil
 }
 
-// snapshotID orders an installation's snapshots. A center takes a new term whenever it finds a bucket that it did not leave so itself.
+// snapshotID orders an installation's snapshots. A center takes a new term when it first reads its bucket, and when it finds that its own state has gone back.
 type snapshotID struct {
 	Term, Number int64
 	ID           string // random, for each term
@@ -131,16 +131,41 @@ func (l *Ledger) bucketState(ctx context.Context) (s bucketState, _ error) {
 	return s, err
 }
 
-// newestSnapshot returns the newest snapshot of this center's installation, or the zero value. It fails if the bucket is not the one that a state is of.
-func (l *Ledger) newestSnapshot(ctx context.Context, s bucketState) (snapshotID, error) {
+// checkNoLaterTerm fails if some snapshots include one of a term that is neither the center's nor before it.
+// A rehearsal's bucket has such a snapshot, and so has the right one after a rebuild elsewhere. Only an operator can tell them apart.
+func (s bucketState) checkNoLaterTerm(ids []snapshotID) error {
+	for _, id := range ids {
+		known := id.ID == s.ID || strings.Contains(s.Since, id.ID)
+		if s.Since != "" && id.Installation == s.Installation && !known && (id.Term >= s.Term || id.name() > s.Since) {
+			return fmt.Errorf("the bucket has another center's history, so it may be the wrong one, and no file leaves the disks; "+
+				"if it is the right one and this center's history is wanted, delete %s", id.name())
+		}
+	}
+	return nil
+}
+
+// checkRightBucket fails unless the bucket is certainly the one that the center's files left the disks for.
+func (l *Ledger) checkRightBucket(ctx context.Context) error {
+	s, err := l.bucketState(ctx)
+	if err != nil {
+		return err
+	}
 	ids, err := l.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = l.newestSnapshot(ids, s)
+	return cmp.Or(err, s.checkNoLaterTerm(ids))
+}
+
+// newestSnapshot returns the newest snapshot of this center's installation, or the zero value. It fails if the bucket cannot be the one that a state is of.
+func (l *Ledger) newestSnapshot(ids []snapshotID, s bucketState) (_ snapshotID, err error) {
 	ours := l.cfg.owns
 	if s.Term > 0 {
 		ours = func(installation string) bool { return installation == s.Installation }
 	}
 	newest := newestOf(ids, ours)
 	switch {
-	case err != nil:
 	case s.Since != "" && newest.name() < s.Since:
 		err = fmt.Errorf("the bucket lacks this center's history, so it may be the wrong one; if that history is gone for good, create an empty object named %s", s.Since)
 	case newest.Term == 0 && len(ids) > 0:

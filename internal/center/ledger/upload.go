@@ -46,6 +46,8 @@ type uploader struct {
 	fence  coord.Cond
 	state  bucketState
 	health BucketStatus
+	// doubt is why the bucket may be the wrong one, though it takes snapshots. Meanwhile no file leaves the disks, and state.Since stays.
+	doubt error
 	// As of the last round: Limits.CacheBytes, the size of the snapshot before it was compressed, and the keys that the regions dropped.
 	cacheBytes, snapshotBytes int64
 	dropped                   string
@@ -81,7 +83,7 @@ func (l *Ledger) upload(ctx context.Context, fence coord.Cond) {
 		switch err := u.round(ctx); {
 		case err == nil:
 			failures = 0
-			u.report(ctx, nil)
+			u.report(ctx, u.doubt)
 			u.rest(ctx, began.Add(l.cfg.uploadInterval()))
 		case errors.Is(err, errOvertaken):
 			clock.Sleep(ctx, time.Second)
@@ -143,7 +145,10 @@ func (u *uploader) round(ctx context.Context) error {
 	if err := u.cfg.Bucket.Put(ctx, u.state.name(), data); err != nil {
 		return err
 	}
-	u.state.Saved, u.state.Since, u.snapshotBytes, u.dropped = taken, u.state.name(), bytes, s.view.droppedKeys()
+	u.state.Saved, u.snapshotBytes, u.dropped = taken, bytes, s.view.droppedKeys()
+	if u.doubt == nil {
+		u.state.Since = u.state.name()
+	}
 	if err := u.saveState(ctx); err != nil {
 		return err
 	}
@@ -158,19 +163,46 @@ func (u *uploader) saveState(ctx context.Context, more ...coord.Op) error {
 	return err
 }
 
-// open compares the bucket with what the center knows of it, and starts an empty ledger from it.
-func (u *uploader) open(ctx context.Context) (err error) {
+// recognize compares the bucket with what the center knows of it, and starts an empty ledger from it.
+func (u *uploader) recognize(ctx context.Context) (err error) {
 	if u.state, err = u.bucketState(ctx); err == nil && u.state.Since == "" {
 		err = u.cfg.Bucket.Create(ctx)
 	}
-	var newest snapshotID
-	if err == nil {
-		newest, err = u.newestSnapshot(ctx, u.state)
-	}
-	if err == nil && (u.state.Term == 0 || newest.name() > u.state.name()) {
-		err = u.beginTerm(ctx, newest)
-	}
 	if err != nil {
+		return err
+	}
+	ids, err := u.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	newest, err := u.newestSnapshot(ids, u.state)
+	if err != nil {
+		return err
+	}
+	if u.doubt = u.state.checkNoLaterTerm(ids); u.doubt != nil {
+		v, err := u.latest(ctx)
+		switch {
+		case err != nil:
+			return err
+		case v.empty(): // it has nothing to lose
+			u.doubt = nil
+		case slices.ContainsFunc(ids, func(id snapshotID) bool { return id.ID == u.state.ID && id.Number > u.state.Number }):
+			return u.doubt // the center has gone back too, and its snapshots would replace that later one
+		default:
+			return nil
+		}
+	}
+	if u.state.Term == 0 || newest.name() > u.state.name() {
+		return u.beginTerm(ctx, newest)
+	}
+	return nil
+}
+
+// open prepares a round. It lists the bucket's files if the last list is old, or may be of another bucket.
+func (u *uploader) open(ctx context.Context) error {
+	doubted := u.doubt != nil
+	err := u.recognize(ctx)
+	if err != nil || doubted != (u.doubt != nil) {
 		u.listed = time.Time{}
 	}
 	if err != nil || u.objects != nil && time.Since(u.listed) < relistAfter {
