@@ -1,17 +1,18 @@
-# Y1246: a bucket that was once full stays full, though all that it holds has expired
+# Y1246: a bucket that was once full stayed full, though all that it held had expired
 
-**Status:** open. No fix has been tried.
+**Status:** fixed. No release had it.
 
 **Found by** a model-run tester of the bucket, long history and upgrades.
 
-**How bad.** No backup from then on, and nothing leaves the disks, so in the end every region stalls. It takes a quota, or a full S3 server, and one burst. Shorter ages, the natural remedy, do nothing. The operator must add room, or delete objects by hand.
+**How it showed.** With a quota of 4 MB and ages of 30 s, history took 0.1 MB after a burst had expired. The bucket still held 4.7 MB, and its last snapshot was 104 s old and ageing.
 
-**Promise.** `history.md`: with a bucket "ages expire history"; `bucket.md`: values stay in objects only "until they expire", and a full bucket is a fault that passes.
+**Cause.** A round deleted garbage only after it had uploaded every new file and the snapshot, for which there was no room.
 
-**How it showed.** With a quota of 4 MB and ages of 30 s, history takes 0.1 MB after the burst has expired. The bucket still holds 4.7 MB, and its last snapshot is 104 s old and ageing.
+**Fix.** A round that cannot store those deletes what the ledger no longer names. It keeps the files of the stored snapshots unless they have expired since, and all files of other histories.
 
-**Runs.** `full_bucket_never_empties`: 2 of 2. The control passes.
+**Considered.** Deleting only what no snapshot names is not enough, as the last snapshot can itself fill the bucket. Deleting all that the ledger has dropped is too much: a window that was folded into a block would be lost in a rebuild, as the block is not there yet.
 
-**Cause.** `round` (`center/ledger/upload.go`) deletes garbage only after it has uploaded every new file and the snapshot. Even the objects of failed rounds, which no snapshot names, stay.
+**What it costs.** A center that is rebuilt before the next snapshot shows those expired windows as lost until it expires them too.
+A snapshot can also arrive after its upload was given up, or from a node that was paused. If later rounds fail meanwhile, it may lack files that the ledger has replaced, and a rebuild before the next sound round would show their windows as lost. That was found by reading, and has not been seen.
 
-**Tests.** `bucket/full_bucket_never_empties` is expected to fail.
+**Tests.** `TestAFullBucketIsRidOfWhatHasExpiredAndOfNothingElse` in `internal/center/ledger` failed before. The script is `bucket/full_bucket_never_empties`.
