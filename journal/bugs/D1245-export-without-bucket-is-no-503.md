@@ -1,17 +1,13 @@
-# D1245: while the bucket is away, an export gets 500, or no answer at all, in place of 503
+# D1245: while the bucket was away, an export got 500, or no answer at all, in place of 503
 
-**Status:** open. No fix has been tried.
+**Status:** fixed. No release had it.
 
 **Found by** a model-run tester of the bucket, long history and upgrades.
 
-**How bad.** Slight. A client does not know to try again, and the error counts as an unexpected failure. About 50 other requests, of all APIs, gave 503 or the right answer.
+**How it showed.** `export` gave 500 with "get files/... from the bucket". If only models could not be read, the connection was closed before any status.
 
-**Promise.** `bucket.md`: "A query that needs the bucket fails with 503."
+**Cause.** An export runs outside the query engine's `run`, and turned a failed read into `ErrUnavailable` only once it was making traces. And the route chose the status 200 before it had read any model, so it could then only break the connection.
 
-**How it showed.** `export` gives 500 with "get files/... from the bucket". In a larger range in which only models could not be read, the connection was closed before any status.
+**Fix.** Every failure of an export takes the same path as a query's. The route chooses its status when it has the first line, or the end.
 
-**Runs.** `export_without_bucket_is_no_503`: 2 of 2, with and without `--models`. The control passes.
-
-**Cause, probably.** The export reads outside the query engine's `run`, which is what turns a failed read into `ErrUnavailable`.
-
-**Tests.** `bucket/export_without_bucket_is_no_503` is expected to fail.
+**Tests.** `TestAnExportThatCannotReadTheBucketGets503` in `internal/center/api` failed before. The script is `bucket/export_without_bucket_is_no_503`, also with `--models`.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -129,18 +130,26 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	if err != nil {
 		return err
 	}
-	out := regen.NewBatcher(lineSpans, func(line []byte) error { _, err := writeAll(w, line, stallLimit); return err })
+	// The answer begins with its first line, so that a failure before that has a status of its own.
+	var coverage query.Coverage
 	begun := false
-	err = s.Export(r.Context(), q, func(c query.Coverage) {
+	begin := sync.OnceFunc(func() {
 		begun = true
-		w.Header()[WarningHeader] = Warnings(c)
+		w.Header()[WarningHeader] = Warnings(coverage)
 		w.Header().Set("Content-Type", "application/x-ndjson")
 		w.Header().Set("Trailer", ResultTrailer)
 		w.WriteHeader(http.StatusOK)
-	}, out.Add)
-	if !begun {
+	})
+	out := regen.NewBatcher(lineSpans, func(line []byte) error {
+		begin()
+		_, err := writeAll(w, line, stallLimit)
+		return err
+	})
+	err = s.Export(r.Context(), q, func(c query.Coverage) { coverage = c }, out.Add)
+	if err != nil && !begun {
 		return err
 	}
+	begin()
 	if err == nil {
 		err = out.Flush()
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -19,7 +20,12 @@ import (
 // give each span once. The span that selects a trace may be among those. The trace is reused after fn returns.
 //
 // Before the first trace it tells begin what the answer will lack.
-func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage), fn func(*regen.Trace) error) error {
+func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage), fn func(*regen.Trace) error) (err error) {
+	defer func() {
+		if err != nil && !errors.Is(err, ledger.ErrUnavailable) {
+			_, err = e.recover(ctx, err)
+		}
+	}()
 	e.ledger.AwaitAnswers(ctx, q.To)
 	s, err := e.selection(ctx, q.Filter)
 	if err != nil {
@@ -63,7 +69,6 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 			bytes += windows[n].bytes
 		}
 		if err := writeTraces(ctx, turn, e.regenerate(ctx, s, q, windows[:n]), fn); err != nil {
-			_, err = e.recover(ctx, err)
 			return err
 		}
 		windows = windows[n:]
