@@ -106,6 +106,7 @@ func (e *Edge) modelBudget() model.Budget {
 	}
 	budget := e.budget.link
 	budget.Room = min(max(room-spool.EntryCost, 1), store.MaxLabelled)
+	budget.Most = max(e.spoolLimit()-spool.EntryCost, budget.Room)
 	return budget
 }
 

@@ -118,6 +118,8 @@ type Budget struct {
 	Hard int64 // past it, services are coarsened and flagged
 	// Room is a Hard for the file, for which names and the declared error are never given up.
 	Room int64
+	// Most is a size that the file must not pass while it can be coarsened further. A plan only estimates, so Link.Fit checks the result.
+	Most int64
 	// Paths is how many call paths the model may have. They take few bytes of the file, and much memory of whoever reads it.
 	Paths int64
 	// NoShared leaves all shared values out, and the starts of the slowest trees too, as a link with no room for them does. Only tests set it.

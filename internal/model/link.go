@@ -80,12 +80,15 @@ func (l *Link) Fit(budget Budget, build func(Budget) (*Model, error)) error {
 	return nil
 }
 
-// hold builds a model again while its attributes take it past the budget. A plan prices them by the values
+// hold builds a model again while it passes Most, or its attributes take it past the budget. A plan prices those by the values
 // that it keeps, which is far too little if the bytes go to saying which keys each span has.
 // So it first charges the large services what they took, and then leaves ever less Room.
 func (b Budget) hold(m *Model, build func(Budget) (*Model, error)) (*Model, error) {
 	room, link := cmp.Or(b.Room, math.MaxInt64), cmp.Or(b.Hard+b.Hard/4, math.MaxInt64/2) // a small miss is not worth a build
-	for try := 0; m.size > min(room, link) && b.Room != 1 && int64(m.summary.Bytes["attributes"]) >= m.size/2; try++ {
+	tooLarge := func() bool {
+		return m.size > min(room, link) && int64(m.summary.Bytes["attributes"]) >= m.size/2 || b.Most > 0 && m.size > b.Most
+	}
+	for try := 0; b.Room != 1 && tooLarge(); try++ {
 		names, err := m.Names()
 		if err != nil {
 			return nil, err
