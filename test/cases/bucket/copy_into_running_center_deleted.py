@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A center that was started a moment before a copy of its bucket began deletes the copied files, if it lists the bucket before their snapshot has come.
 
-It lists at each restart, at each change of the node that copies, after a failed upload, and every hour. Runs with /work/notes/finds/t3/lib.py (the folder `bucket`).
+It lists at each restart, at each change of the node that copies, after a failed upload, and every hour.
 
 Right: a center deletes no object of a history that it has not read.
 --control has the snapshot come before the restart.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Spans that a restored region acknowledges *after* its restore are lost, if the center's history is short. The release before counted them.
 
-Runs with test/cases/core/lib.py. The center keeps 70 s. No clock is wrong: one service's spans come 20 s late.
+The center keeps 70 s. No clock is wrong: one service's spans come 20 s late.
 The link is cut for 53 s. The region is copied, the link heals, and the region commits a window and is put back. It reaches the center
 only after its first commits, which the center refuses. The link then drops again for about 12 s, while the region reads those segments again.
 Every span that was acknowledged after the restore must count. With --control the center has its usual retention.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restored region loses spans that are on its disks, if the center's history is short and the link was cut before the copy.
 
-Runs with test/cases/core/lib.py. This is core/short_history_loses_restored_spans with one more step: the link is cut for a minute
+This is core/short_history_loses_restored_spans with one more step: the link is cut for a minute
 (the center is paused), and the region is copied just before it heals. The center keeps 70 s.
 Every span that was acknowledged before the copy or after the restore must count, in each window that has not expired.
 With --control the link is not cut. With --long the link is cut, and the center has its usual retention.

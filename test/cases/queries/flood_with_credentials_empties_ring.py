@@ -3,7 +3,7 @@
 
 An overloaded edge leaves most requests out of its ring, but keeps each that had a credential blanked. Since the fix of W1200, each
 of those starts a file of its own, and a ring has at most 16,384 files. Here one sender's URLs have `?token=`, and another's do not.
-The low shard_rate is the documented way to rehearse an overload. Runs with the lib.py of test/cases/queries.
+The low shard_rate is the documented way to rehearse an overload.
 
 Right: the traces from before the overload can still be recalled, as the ring has gigabytes of room.
 --control has `?page=` in place of `?token=`.

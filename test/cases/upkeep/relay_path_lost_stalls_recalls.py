@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Behind a balancer, losing the path to a center node that only relays stops a region's recalls for 78 s. Uses test/cases/upkeep/lib.py.
+"""Behind a balancer, losing the path to a center node that only relays stops a region's recalls for 78 s.
 
 The node stays up in the center, but packets to its link port are dropped. It is not the region's node, and the balancer
 stops choosing it at once. With --fault pair, it is cut off from the region's node instead.
