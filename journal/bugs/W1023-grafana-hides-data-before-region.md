@@ -21,4 +21,8 @@
 **How it showed.** They count 10 of 50, with no message. `operations`, PromQL and the rings count 50. It takes a new region and a sender's backlog. `api.md` says that such spans "count in every answer".
 `Delivered` in `center/grafana` moves the range's start to `First`.
 
+## It now reaches root spans too
+
+A model-run tester of the upgrade saw `{nestedSetParent<0} | count_over_time()` fall by 3,000 backfilled roots, in 2 runs of 2. 0ab53f81 counted roots in the rings, which have them, and the sums now answer.
+
 **Tests.** `intake/grafana_hides_data_before_region` and `queries/metrics_skip_spans_before_first_window` are expected to fail.
