@@ -121,18 +121,6 @@ type storedFile struct {
 	labelled    bool // its label is uploaded too
 	// spent is the share of its usual life that is over. The most spent leave the disks first.
 	spent float64
-	// until is the end of the last window that needs it, or zero if it never expires. A model expires sooner than other files.
-	until time.Time
-	model bool
-}
-
-// expiredIn reports whether a view, which may be later than the file's own, has no use for the time that the file covers.
-func (f storedFile) expiredIn(v *View) bool {
-	r := v.Region(f.region)
-	if r == nil || f.until.IsZero() {
-		return false
-	}
-	return !f.until.After(r.Horizon.Sums) || f.model && !f.until.After(r.Horizon.Models)
 }
 
 func (f storedFile) beside() bool { return f.whole == "" }
@@ -140,32 +128,29 @@ func (f storedFile) beside() bool { return f.whole == "" }
 func (v *View) storedFiles() (all []storedFile) {
 	present := v.Present()
 	var r *Region
-	add := func(f File, end time.Time, life time.Duration, part storedFile) {
+	add := func(f File, until time.Time, life time.Duration, labelled bool) {
 		parts := f.parts()
-		part.region, part.whole, part.spent = r.Name, f.Name, float64(present.Sub(end))/float64(life)
 		for _, name := range parts {
-			part.name, part.bytes = name, f.stored()/int64(len(parts))
-			if all = append(all, part); part.labelled {
-				all = append(all, storedFile{region: r.Name, name: name + labelSuffix, whole: f.Name, until: part.until})
+			all = append(all, storedFile{r.Name, name, f.Name, f.stored() / int64(len(parts)), labelled, float64(present.Sub(until)) / float64(life)})
+			if labelled {
+				all = append(all, storedFile{region: r.Name, name: name + labelSuffix, whole: f.Name})
 			}
 		}
 	}
 	lives := append(DefaultLimits.RetainSteps[:], DefaultLimits.RetainSums)
 	for _, r = range v.Regions {
-		add(r.Horizon.Checkpoint, present, day, storedFile{})
+		add(r.Horizon.Checkpoint, present, day, false)
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
-			until := rec.lastUse()
 			for _, f := range rec.files() {
-				life, model := lives[0], f == rec.Model || f == rec.Full || f == rec.Retained
-				if model {
+				life := lives[0]
+				if f == rec.Model || f == rec.Full || f == rec.Retained {
 					life = DefaultLimits.RetainModels
 				}
-				labelled := rec.Coverage != "" && (f == rec.Sums || f == rec.joinModel()) // see coverageOf
-				add(f, rec.End, life, storedFile{labelled: labelled, until: until, model: model})
+				add(f, rec.End, life, rec.Coverage != "" && (f == rec.Sums || f == rec.joinModel())) // see coverageOf
 			}
 		}
 		for b := range r.blocks.all {
-			add(b.File, b.end(), lives[b.Level], storedFile{until: b.end()})
+			add(b.File, b.end(), lives[b.Level], false)
 		}
 	}
 	return all

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -29,15 +28,12 @@ func (u *uploader) sortSnapshots(ctx context.Context) (superseded, others []stri
 	return superseded, others, err
 }
 
-// snapshotFiles has the files that some snapshots name, by snapshot.
-type snapshotFiles map[string][]storedFile
-
-// readFiles makes *known that of the given snapshots. A snapshot never changes, so each is read once.
-func (u *uploader) readFiles(ctx context.Context, known *snapshotFiles, names []string) error {
-	all := snapshotFiles{}
+// readOthers sets u.others. A snapshot never changes, so each is read once.
+func (u *uploader) readOthers(ctx context.Context, names []string) error {
+	others := map[string][]storedFile{}
 	for _, name := range names {
-		files, read := (*known)[name]
-		if !read {
+		files, known := u.others[name]
+		if !known {
 			entries, err := u.readSnapshot(ctx, name)
 			if err != nil {
 				return err
@@ -48,9 +44,9 @@ func (u *uploader) readFiles(ctx context.Context, known *snapshotFiles, names []
 			}
 			files = s.files
 		}
-		all[name] = files
+		others[name] = files
 	}
-	*known = all
+	u.others = others
 	return nil
 }
 
@@ -61,40 +57,13 @@ func (u *uploader) otherHistory() string {
 
 // deleteGarbage deletes what neither the snapshot that was just stored needs, given its files, nor one of another history.
 func (u *uploader) deleteGarbage(ctx context.Context, files []storedFile) error {
-	superseded, others, err := u.sortSnapshots(ctx)
-	if u.earlier = nil; err == nil {
-		err = u.readFiles(ctx, &u.others, others)
-	}
-	if err != nil {
-		return err
-	}
-	return u.deleteAllBut(ctx, files, superseded)
-}
-
-// makeRoom follows a failure to store a snapshot or its files, as the bucket may be full. It deletes the objects that the snapshot
-// does not name, except those that a rebuild would need: the files of the snapshots that are stored, unless they have expired since.
-func (u *uploader) makeRoom(ctx context.Context, unstored snapshot) error {
-	earlier, others, err := u.sortSnapshots(ctx)
+	garbage, others, err := u.sortSnapshots(ctx)
 	if err == nil {
-		err = cmp.Or(u.readFiles(ctx, &u.earlier, earlier), u.readFiles(ctx, &u.others, others))
+		err = u.readOthers(ctx, others)
 	}
 	if err != nil {
 		return err
 	}
-	needed := slices.Clone(unstored.files)
-	for _, files := range u.earlier {
-		for _, f := range files {
-			if !f.expiredIn(unstored.view) {
-				needed = append(needed, f)
-			}
-		}
-	}
-	return u.deleteAllBut(ctx, needed, nil)
-}
-
-// deleteAllBut deletes some snapshots, and the center's objects that are neither among the given files nor another history's.
-func (u *uploader) deleteAllBut(ctx context.Context, files []storedFile, snapshots []string) (err error) {
-	garbage := snapshots
 	needed := map[string]bool{}
 	for _, list := range append(slices.Collect(maps.Values(u.others)), files) {
 		for _, f := range list {

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query/querytest"
-	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 )
 
@@ -168,31 +166,6 @@ func TestACenterGoesOnInABucketOfALaterTermOnceTheOperatorHasChosen(t *testing.T
 		status, err := c.Ledger.BucketStatus(t.Context())
 		if err != nil || status.Error != "" || status.Late || c.windows(1, 2)[0].State != ledger.Lost {
 			t.Errorf("the status is %+v, and the window %+v: %v", status, c.windows(1, 2), err)
-		}
-	})
-}
-
-// Y1246
-func TestAFullBucketIsRidOfWhatHasExpiredAndOfNothingElse(t *testing.T) {
-	cfg, b := querytest.Within(ledger.Limits{RetainModels: time.Hour, RetainSums: time.Hour, Bytes: 1 << 40}), newMemBucket()
-	cfg.Bucket = b
-	run(t, cfg, func(t *testing.T, c center) {
-		time.Sleep(time.Minute)
-		models := c.chain(0, "a", append([]spool.Window{c.window(0), c.window(1, 1, 1)}, c.idle(2, 120)...)...)
-		c.send(models[:2]...)
-		time.Sleep(5 * time.Minute)
-		stored := b.files(t)
-		b.With(func() { b.Full = true })
-
-		// The ledger drops a file that has not expired, and that a rebuild would read.
-		must(t, c.Ledger.Repair(t.Context(), "r1", c.Ledger.Cached().Region("r1").Records[1].Model.Name))
-		if time.Sleep(5 * time.Minute); len(stored) == 0 || !slices.Equal(b.files(t), stored) {
-			t.Errorf("the last snapshot names %q, and the bucket has %q", stored, b.files(t))
-		}
-		time.Sleep(2 * time.Hour)
-		c.send(models[2:]...)
-		if time.Sleep(5 * time.Minute); len(b.files(t)) > 0 {
-			t.Errorf("the bucket still has %q", b.files(t))
 		}
 	})
 }

@@ -27,9 +27,7 @@ import (
 //  4. If the disks are filling, it takes some of the snapshot's files off them (evict.go).
 //  5. It deletes its earlier snapshots, and the objects that were there before step 1 and that no snapshot names (garbage.go).
 //
-// If step 2 or 3 fails, it deletes the objects that have expired or that no snapshot names, in case the bucket is full.
-//
-// So the newest snapshot has all its files that have not expired, wherever a node dies. A node that has lost the role deletes nothing that is needed:
+// So the newest snapshot always has all its files, wherever a node dies. A node that has lost the role can do no harm either:
 // no file is named again once the ledger has dropped it, and it knows of no object that is newer than its own snapshot.
 // See docs/reference/bucket.md and journal/bucket.md.
 
@@ -55,9 +53,7 @@ type uploader struct {
 	dropped                   string
 
 	// others has the snapshots of other histories that the last round found, each with the files that it names.
-	others snapshotFiles
-	// earlier has the same for the center's own stored snapshots, while rounds fail.
-	earlier snapshotFiles
+	others map[string][]storedFile
 
 	mu sync.Mutex
 	// objects has the files that are known to be in the bucket, each with whether it is this center's to delete.
@@ -142,11 +138,11 @@ func (u *uploader) round(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	bytes, err := u.uploadSnapshot(ctx, s)
-	if err != nil {
-		if !errors.Is(err, errOvertaken) {
-			_ = u.makeRoom(ctx, s) // the first failure says more, and the next round tries again
-		}
+	if err := u.uploadFiles(ctx, s.files); err != nil {
+		return err
+	}
+	data, bytes := s.encode()
+	if err := u.cfg.Bucket.Put(ctx, u.state.name(), data); err != nil {
 		return err
 	}
 	u.state.Saved, u.snapshotBytes, u.dropped = taken, bytes, s.view.droppedKeys()
@@ -157,15 +153,6 @@ func (u *uploader) round(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(u.evict(ctx, s.files), u.deleteGarbage(ctx, s.files))
-}
-
-// uploadSnapshot stores a snapshot after its files, and returns its size before compression.
-func (u *uploader) uploadSnapshot(ctx context.Context, s snapshot) (int64, error) {
-	if err := u.uploadFiles(ctx, s.files); err != nil {
-		return 0, err
-	}
-	data, bytes := s.encode()
-	return bytes, u.cfg.Bucket.Put(ctx, u.state.name(), data)
 }
 
 func (u *uploader) saveState(ctx context.Context, more ...coord.Op) error {
