@@ -3,7 +3,7 @@
 ## The problem
 
 The Helm guide gives a region one address, the center's Service, and a Service gives each connection to any pod. A session needs many connections, since one carries only about 70 kB/s over a far and lossy link.
-But its uploads, its waiting recalls and the answers to its questions are in one node's memory. A model-run tester showed that such a center took no window in four minutes ([Y1070](bugs/Y1070.md)), and lost up to a third of recalls ([Y1071](bugs/Y1071.md)).
+But its uploads, its waiting recalls and the answers to its questions are in one node's memory. A model-run tester showed that such a center took no window in four minutes ([Y1070](bugs/Y1070-service-splits-uploads.md)), and lost up to a third of recalls ([Y1071](bugs/Y1071-service-loses-recalls.md)).
 
 The generic test is `linktest.BehindABalancer`, which runs an existing test with a balancer that picks a node for each connection, and checks no node's health.
 

@@ -6,7 +6,7 @@
 
 **How it showed.** From 2 to 11 of 30 look-ups found nothing, with one request of traffic and no fault.
 
-**Cause.** As in [Y1070](Y1070.md). A task waits in one node's memory, and the region's answer came on a connection to another node. The answers to the questions after a restore were fetched from the wrong node likewise.
+**Cause.** As in [Y1070](Y1070-service-splits-uploads.md). A task waits in one node's memory, and the region's answer came on a connection to another node. The answers to the questions after a restore were fetched from the wrong node likewise.
 
 **Fix.** All connections of a session reach one node, so no handler had to change. See [the design](../one-address.md).
 
