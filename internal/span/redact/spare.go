@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // The scanner takes about 5 ns a byte, and nearly all texts have nothing for it to find. A first look tells those apart.
@@ -50,20 +51,56 @@ func makeNotable(three string, mayGoOn bool) {
 
 // mayHaveCredential spares most texts the scanner. It passes those that have a word that may lead to one, the start of a token, or an "@".
 func mayHaveCredential(text string) bool {
-	const long = 64 // a shorter one would wait for notablePairs to come into the cache
 	if isNumeral(text) {
 		return false
 	}
+	has := func(c byte) bool { return strings.IndexByte(text, c) >= 0 }
+	return hasLead(text) || has('@') || (has('%') || has('\\')) && strings.Contains(text, "40")
+}
+
+// longText is the size from which a text is worth the wait for a larger table to come into the cache.
+const longText = 64
+
+// hasLead reports whether a text leads at any place.
+func hasLead(text string) bool {
+	if canSift && len(text) >= longText {
+		return hasSiftedLead(text)
+	}
 	for end := 3; end <= len(text); end++ {
-		if len(text) >= long {
+		if len(text) >= longText {
 			end = skipPlain(text, end)
 		}
 		if notable.has(hashOf(text[end-3:]), end < len(text) && inWord[text[end]]) && mayLead(text, end) {
 			return true
 		}
 	}
-	has := func(c byte) bool { return strings.IndexByte(text, c) >= 0 }
-	return has('@') || (has('%') || has('\\')) && strings.Contains(text, "40")
+	return false
+}
+
+var wordSieve = sync.OnceValue(func() *sieve {
+	leads := slices.DeleteFunc(slices.Concat(known...), func(word string) bool { return slices.Contains(sqlWords, word) })
+	return newSieve(slices.Compact(slices.Sorted(slices.Values(leads))), formStarts)
+})
+
+func hasSiftedLead(text string) bool {
+	var room [64]uint64
+	for from := 0; from <= len(text); from += 64 * len(room) {
+		passed := room[:min(len(room), (len(text)-from)/64+1)]
+		sift(wordSieve(), text, from, passed)
+		var some uint64 // a bit for each word of passed that is not 0
+		for i, places := range passed {
+			some |= (places | -places) >> 63 << i
+		}
+		for ; some != 0; some &= some - 1 {
+			i := bits.TrailingZeros64(some)
+			for places := passed[i]; places != 0; places &= places - 1 {
+				if end := from + 64*i + bits.TrailingZeros64(places); end <= len(text) && mayLead(text, end) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // skipPlain returns the first place, from end on, before which three bytes may be notable. It gives up near the end of the text.

@@ -1,6 +1,7 @@
 package redact
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -89,5 +90,55 @@ func TestNothingNotableIsSkipped(t *testing.T) {
 func TestAParametersNameInASentenceIsSpared(t *testing.T) {
 	if text := `{"step":"Check signature","order":7}`; mayHaveCredential(text) {
 		t.Errorf("%q is scanned", text)
+	}
+}
+
+func TestTheSieveLetsEveryLeadPass(t *testing.T) {
+	if !canSift {
+		t.Skip("this processor has no sieve")
+	}
+	words := slices.Concat(slices.Concat(known...), formStarts, slices.Collect(maps.Keys(programs)))
+	random, leads, passes, places := rand.New(rand.NewPCG(1, 2)), 0, 0, 0
+	for range 3000 {
+		var text string
+		for range 1 + random.IntN(30) {
+			word := words[random.IntN(len(words))]
+			for range random.IntN(3) {
+				at := random.IntN(len(word) + 1)
+				word = word[:at] + []string{"_", "-", ".", "\xe9", "x", "7"}[random.IntN(6)] + word[at:]
+			}
+			if random.IntN(8) == 0 {
+				word = strings.ToUpper(word)
+			}
+			text += []string{"", " ", "=", `":"`, "\xe1", "@"}[random.IntN(6)] + word
+		}
+		from := 64 * random.IntN(len(text)/64+1)
+		passed := make([]uint64, (len(text)-from)/64+1)
+		sift(wordSieve(), (text + "word")[:len(text)], from, passed)
+		for end := from; end <= len(text); end++ {
+			pass := passed[(end-from)/64] >> (end % 64) & 1
+			if places, passes = places+1, passes+int(pass); mayLead(text, end) {
+				if leads++; pass == 0 {
+					t.Fatalf("%d in %q does not pass", end, text)
+				}
+			}
+		}
+	}
+	if leads < 5000 || passes > places/10 {
+		t.Errorf("of %d places, %d lead and %d pass", places, leads, passes)
+	}
+}
+
+func TestALeadIsFoundAnywhereInALongText(t *testing.T) {
+	for _, around := range []int{0, 64, 4096, 8192} {
+		for before := max(around-12, 0); before < around+12; before++ {
+			for _, after := range []int{0, 1, 64} {
+				for word, want := range map[string]bool{"api_key": true, "ghp_": true, "keys": false} {
+					if text := strings.Repeat(" ", before) + word + strings.Repeat(" ", after); hasLead(text) != want {
+						t.Fatalf("%q between %d and %d spaces: %t", word, before, after, !want)
+					}
+				}
+			}
+		}
 	}
 }
