@@ -10,6 +10,7 @@ import (
 
 // inflater reads the usual gzip (RFC 1951 and 1952). Its methods report whether they could; they give no reason.
 type inflater struct {
+	vectors vectors // first, so that its fields start cache lines
 	tables
 	lit, dist code
 	dst, src  []byte
@@ -88,20 +89,17 @@ func (f *inflater) block() bool {
 	if !f.pays() || !f.lit.init(lengths[:literals]) || !f.dist.init(lengths[literals:]) {
 		return false
 	}
-	f.lit.fill(f.first[:], &firstEntries, isRare)
-	f.lit.fill(f.second[:distances], &literalEntries, 0)
-	f.dist.fill(f.second[distances:], &distanceEntries, isRare)
-	for i, lengths := range [][]uint8{lengths[257:literals], lengths[literals:]} {
-		for s, n := range lengths {
-			f.extras[32*i+s] = extras[32*i+s] + uint64(n)*0x101
-		}
+	if useVectors {
+		f.vectors.prepare(&f.lit, &f.dist)
+	} else {
+		f.prepareLanes(lengths, literals)
 	}
 	for {
 		if symbol, n := f.lit.decode(f.peek()); symbol == 256 {
 			f.pos += n
 			return true
 		}
-		if !f.pays() || !f.round() {
+		if useVectors && !f.vectorRound() || !useVectors && (!f.pays() || !f.round()) {
 			return false
 		}
 	}

@@ -1,8 +1,9 @@
 // Package gunzip decompresses gzip from one buffer to another.
 //
 // Inflating is a large part of an edge's work, so the usual body takes a path of our own, which
-// decodes several stretches of a block at once. Whatever that path does not take goes to the
-// library, which alone says what is an error. journal/gunzip.md has the figures.
+// decodes many parts of a block at once: by vectors if the processor has AVX-512, and otherwise
+// by lanes. Whatever that path does not take goes to the library, which alone says what is an error.
+// journal/gunzip.md has the figures.
 package gunzip
 
 import (

@@ -56,7 +56,9 @@ func gzipSamples() [][]byte {
 	return append(someRequests(workload.Reference, 3), nil, []byte("a"), make([]byte, 1<<20), noise, skewed, periodic, bytes.Repeat(noise[:32768], 3))
 }
 
-func TestGzipOfEveryLevelAndBufferSize(t *testing.T) {
+func TestGzipOfEveryLevelAndBufferSize(t *testing.T) { bothWays(t, gzipOfEveryLevelAndBufferSize) }
+
+func gzipOfEveryLevelAndBufferSize(t *testing.T) {
 	for i, data := range gzipSamples() {
 		for _, level := range []int{gzip.HuffmanOnly, 0, 1, 6, 9} {
 			var fast bytes.Buffer
@@ -89,7 +91,21 @@ func TestGzipMembersAreJoined(t *testing.T) {
 
 const fuzzLimit = 1 << 16
 
+// bothWays runs a check with lanes, and with vectors if the processor has them.
+func bothWays(t *testing.T, check func(*testing.T)) {
+	if check(t); useVectors {
+		useVectors = false
+		defer func() { useVectors = true }()
+		check(t)
+	}
+}
+
 func agreeWithStandardLibrary(t *testing.T, src []byte) {
+	t.Helper()
+	bothWays(t, func(t *testing.T) { agreeOneWay(t, src) })
+}
+
+func agreeOneWay(t *testing.T, src []byte) {
 	t.Helper()
 	var want []byte
 	r, wantErr := gzip.NewReader(bytes.NewReader(src))
@@ -148,6 +164,10 @@ func FuzzGunzip(f *testing.F) {
 
 // The library would hide a fast path that takes nothing.
 func TestTheFastPathTakesRequestsAndLeavesFloods(t *testing.T) {
+	bothWays(t, theFastPathTakesRequestsAndLeavesFloods)
+}
+
+func theFastPathTakesRequestsAndLeavesFloods(t *testing.T) {
 	f, dst := new(inflater), make([]byte, 8<<20)
 	for _, variant := range []workload.Variant{workload.Reference, workload.SmallBatches, workload.Fat} {
 		for _, request := range someRequests(variant, 10) {

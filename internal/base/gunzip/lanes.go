@@ -80,6 +80,18 @@ var firstEntries, literalEntries, distanceEntries, extras = func() (first, liter
 	return first, literal, distance, extras
 }()
 
+// prepareLanes makes the tables of a block, given the lengths of its codes and how many are not of distances.
+func (f *inflater) prepareLanes(lengths []uint8, literals int) {
+	f.lit.fill(f.first[:], &firstEntries, isRare)
+	f.lit.fill(f.second[:distances], &literalEntries, 0)
+	f.dist.fill(f.second[distances:], &distanceEntries, isRare)
+	for i, lengths := range [][]uint8{lengths[257:literals], lengths[literals:]} {
+		for s, n := range lengths {
+			f.extras[32*i+s] = extras[32*i+s] + uint64(n)*0x101
+		}
+	}
+}
+
 // round decodes up to a window of the present block.
 func (f *inflater) round() bool {
 	start, end := f.pos&7, 8*min(copy(f.in[:], f.src[min(f.pos/8, len(f.src)):])-8, window-256)
