@@ -28,6 +28,23 @@ const wholeReplaysAbove = 48
 // what they save by all sharing a replay. See journal/a-death-at-full-load.md.
 const sharedReplaysUpTo = 7
 
+// tenuresFor returns how many tenures a region of over wholeReplaysAbove workers should have, given their lanes and how many it has now.
+//
+// Each tenure reads the dictionaries of all writers and names its values to all slots, whatever its size, and the largest sets the region's
+// pace. So there are as few as that size allows, and at least one lane in sixteen has none. Those nodes merge the largest slots, and take
+// over from one that stops, so that no other tenure starts again. See journal/many-small-edges.md.
+func tenuresFor(lanes, now int) int {
+	fewest := func(n int) int {
+		largest := (record.Partitions + n - 1) / n
+		return (record.Partitions + largest - 1) / largest
+	}
+	least := fewest(lanes - lanes/16)
+	if now > least && now <= lanes && now == fewest(now) { // a change would start all tenures again
+		return now
+	}
+	return least
+}
+
 func members(s record.PartitionSet) (list []int) {
 	for p := range record.Partitions {
 		if s.Has(p) {
@@ -53,7 +70,7 @@ func issue(st *position.State, w worker, partitions []int) {
 // not empty, as new tenures. Other tenures stay. It reports whether st changed.
 func adopt(st *position.State, live func(session string) bool, workers []worker) bool {
 	var orphans, ends []int // by the tenure that they had, and where each tenure's end
-	owned, tenures := map[string]int{}, map[string]int{}
+	owned, tenures, before := map[string]int{}, map[string]int{}, len(st.Assignments)
 	if len(st.Assignments) == 0 {
 		orphans = members(record.AllPartitions())
 	}
@@ -75,7 +92,7 @@ func adopt(st *position.State, live func(session string) bool, workers []worker)
 	gone := float64(n*len(workers)) / record.Partitions
 	replays := int(2*gone + 0.75)
 	if len(workers) > wholeReplaysAbove {
-		replays = int(gone + 0.5)
+		replays = (n*tenuresFor(len(workers), before) + record.Partitions/2) / record.Partitions
 	} else if len(workers) <= sharedReplaysUpTo && !slices.ContainsFunc(workers, func(w worker) bool { return tenures[w.session] != w.threads }) {
 		replays = len(workers)
 	}
@@ -83,7 +100,7 @@ func adopt(st *position.State, live func(session string) bool, workers []worker)
 	// In a large region, the dictionaries are most of a tenure's memory. So no node gets a third while another has fewer.
 	crowding := func(w worker) int { return max(tenures[w.session]/w.threads, 1) }
 	slices.SortStableFunc(workers, func(a, b worker) int {
-		return cmp.Or(cmp.Compare(crowding(a), crowding(b)), cmp.Compare(burden(a), burden(b)))
+		return cmp.Or(cmp.Compare(crowding(a), crowding(b)), cmp.Compare(burden(a), burden(b)), compareRestarted(a, b))
 	})
 	workers = workers[:min(max(replays, 1), len(workers))]
 	from := 0
@@ -97,6 +114,12 @@ func adopt(st *position.State, live func(session string) bool, workers []worker)
 		from = to
 	}
 	return n > 0
+}
+
+// compareRestarted puts first the workers that have lately restarted once. A rolling restart has passed them, so they will not hand their partitions on.
+func compareRestarted(a, b worker) int {
+	fromOnce := func(w worker) int { return max(w.restarts-1, 1-w.restarts) }
+	return cmp.Compare(fromOnce(a), fromOnce(b))
 }
 
 // steady returns the workers that can be expected to live through a replay. A node that keeps crashing has no partitions
@@ -175,7 +198,7 @@ func takenOverWithin(part float64, st *position.State, workers []worker) bool {
 	})
 }
 
-// balance gives each lane of workers one tenure, of sizes that differ by one at
+// balance gives each lane of workers one tenure, or in a large region most lanes, of sizes that differ by one at
 // most. A new tenure costs a replay, so those that already fit are kept, and
 // partitions stay near their fingerprints where they can.
 func balance(st *position.State, workers []worker) {
@@ -186,8 +209,12 @@ func balance(st *position.State, workers []worker) {
 	if len(lanes) == 0 {
 		return
 	}
-	least, larger := record.Partitions/len(lanes), record.Partitions%len(lanes)
-	wanted := map[int]int{least: len(lanes) - larger, least + 1: larger} // tenures of each size
+	tenures := len(lanes)
+	if len(workers) > wholeReplaysAbove {
+		tenures = tenuresFor(len(lanes), len(st.Assignments))
+	}
+	least, larger := record.Partitions/tenures, record.Partitions%tenures
+	wanted := map[int]int{least: tenures - larger, least + 1: larger} // tenures of each size
 
 	old, spare := st.Assignments, map[string][]int{}
 	st.Assignments = nil
@@ -202,6 +229,12 @@ func balance(st *position.State, workers []worker) {
 	}
 
 	sizes := append(slices.Repeat([]int{least + 1}, wanted[least+1]), slices.Repeat([]int{least}, wanted[least])...)
+	if len(sizes) < len(lanes) {
+		slices.SortStableFunc(lanes, func(a, b worker) int {
+			return cmp.Or(cmp.Compare(len(spare[b.session]), len(spare[a.session])), compareRestarted(a, b))
+		})
+		lanes = lanes[:len(sizes)]
+	}
 	given := make([][]int, len(lanes))
 	for i, w := range lanes {
 		own := spare[w.session]

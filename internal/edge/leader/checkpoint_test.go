@@ -156,15 +156,44 @@ func TestNoNodeGetsAThirdTenureWhileOthersHaveOne(t *testing.T) {
 	}
 }
 
-func TestInALargeRegionTheNodeThatHasJustRestartedReplaysAlone(t *testing.T) {
-	workers, st := someWorkers(83), new(position.State)
-	adopt(st, nil, workers)
-	balance(st, workers)
-	for i := range workers {
-		workers[i].session += " again"
-		issued := st.Issued
-		if adopt(st, among(workers), workers); st.Issued != issued+1 || st.Assignments[len(st.Assignments)-1].Session != workers[i].session {
-			t.Fatalf("restart %d gives %+v", i, st.Assignments[len(st.Assignments)-int(st.Issued-issued):])
+// D1570. Each commit that found a node away started several tenures again, on nodes that had one already.
+func TestARollingRestartOfALargeRegionStartsNoTenureButThatOfTheNodeThatStops(t *testing.T) {
+	for _, size := range []int{50, 64, 68, 77, 100, 140, 300} {
+		workers, st := someWorkers(size), new(position.State)
+		adopt(st, nil, workers)
+		balance(st, workers)
+		first := slices.Clone(st.Assignments)
+		for i := range workers {
+			has := slices.ContainsFunc(st.Assignments, func(a position.Assignment) bool { return a.Session == workers[i].session })
+			left, issued := slices.Delete(slices.Clone(workers), i, i+1), st.Issued
+			adopt(st, among(left), left)
+			balance(st, left)
+			workers[i].session, workers[i].restarts = workers[i].session+" again", 1
+			if balance(st, workers); has && st.Issued != issued+1 || !has && st.Issued != issued {
+				t.Fatalf("of %d nodes, restart %d starts %d tenures", size, i, st.Issued-issued)
+			}
+			checkCover(t, st, among(workers))
+		}
+		owners := map[string]bool{}
+		for _, a := range st.Assignments {
+			owners[a.Session] = true
+			if !slices.ContainsFunc(first, func(f position.Assignment) bool { return f.Partitions == a.Partitions }) {
+				t.Errorf("of %d nodes, a tenure has other partitions than any had at first: %+v", size, a)
+			}
+		}
+		// Only the first node finds none that has restarted already.
+		if len(owners) != len(first) || st.Issued > uint64(2*len(first)+1) {
+			t.Errorf("of %d nodes, %d have the %d tenures, and %d were issued", size, len(owners), len(first), st.Issued)
+		}
+	}
+}
+
+func TestALargeRegionKeepsItsTenuresWhileItHasANodeForEach(t *testing.T) {
+	for _, c := range []struct{ lanes, now, want int }{
+		{77, 0, 64}, {77, 77, 64}, {77, 52, 64}, {64, 64, 64}, {63, 64, 52}, {64, 52, 52}, {68, 52, 64}, {49, 48, 43}, {1000, 0, 256},
+	} {
+		if got := tenuresFor(c.lanes, c.now); got != c.want {
+			t.Errorf("%d lanes with %d tenures get %d, want %d", c.lanes, c.now, got, c.want)
 		}
 	}
 }

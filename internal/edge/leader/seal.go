@@ -246,13 +246,16 @@ func (l *leader) replayCountsOnly(ctx context.Context, snap *position.Snapshot, 
 
 // owners returns the nodes that can merge. The leader always can, and reaches all shards, which others may not.
 func (l *leader) owners() (list []merge.Worker) {
+	st := l.View.Current().State
+	noShards := func(session string) bool { // in a smaller region, such a node is about to get some
+		return l.Cluster.Size() > coord.LargeGroup && st != nil && !slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.Session == session })
+	}
 	for _, w := range l.roster.workers() {
-		list = append(list, merge.Worker{Addr: w.addr, Session: w.session, Cores: w.cores, Lag: w.lag})
+		list = append(list, merge.Worker{Addr: w.addr, Session: w.session, Cores: w.cores, Lag: w.lag, NoShards: noShards(w.session)})
 	}
 	if self := l.Cluster.Self(); !slices.ContainsFunc(list, func(o merge.Worker) bool { return o.Addr == self.Addr }) {
-		st := l.View.Current().State
-		noShards := st != nil && !slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.Session == self.Session })
-		list = append(list, merge.Worker{Addr: self.Addr, Session: self.Session, NoShards: noShards && l.roster.hasOtherDuties(self) && !self.Dedicated})
+		others := slices.ContainsFunc(list, func(o merge.Worker) bool { return o.NoShards }) // which have more time
+		list = append(list, merge.Worker{Addr: self.Addr, Session: self.Session, NoShards: noShards(self.Session) && !self.Dedicated && !others})
 	}
 	return list
 }

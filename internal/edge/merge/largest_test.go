@@ -25,3 +25,18 @@ func TestTheLargestSlotGoesToAnOwnerWithoutShards(t *testing.T) {
 		}
 	})
 }
+
+// D1570.
+func TestEachOwnerBeginsWithOneOfTheLargestSlots(t *testing.T) {
+	m := &Merges{placed: map[int]process{0: {addr: "a"}, 1: {addr: "y"}, 2: {addr: "y"}, 3: {addr: "a"}, 4: {addr: "x"}}, workers: func() []Worker {
+		return []Worker{{Addr: "a"}, {Addr: "b"}, {Addr: "x", NoShards: true}, {Addr: "y", NoShards: true}}
+	}}
+	m.placeLargest([]int{50, 40, 30, 20, 10})
+	var got string
+	for slot := range 5 {
+		got += m.placed[slot].addr
+	}
+	if got != "xybax" {
+		t.Errorf("the slots, from the largest, are at %s", got)
+	}
+}

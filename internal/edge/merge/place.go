@@ -110,13 +110,38 @@ func laggards(owners []Worker) map[process]bool {
 	return late
 }
 
-// placeLargest gives a window's largest slot to an owner without shards, if there is one. The merge takes as long as that slot does,
-// and beside a shard of a large region it leaves so little memory that the garbage collector has most of the core.
+// placeLargest gives a window's largest slots to the owners without shards, if there are any, and the next largest to the others, one each.
+// The merge takes as long as the largest slots do, and beside a shard of a large region one of those leaves so little memory that the
+// garbage collector has most of the core.
 func (m *Merges) placeLargest(load []int) {
-	owners := m.workers()
-	if i := slices.IndexFunc(owners, func(o Worker) bool { return o.NoShards }); i >= 0 && len(load) > 0 {
-		m.placed[model.LargestFirst(load)[0]] = owners[i].process()
+	var idle, busy []process
+	for _, o := range m.workers() {
+		if o.NoShards {
+			idle = append(idle, o.process())
+		} else {
+			busy = append(busy, o.process())
+		}
 	}
+	if len(idle) > 0 {
+		m.placeOneEach(m.placeOneEach(model.LargestFirst(load), idle), busy)
+	}
+}
+
+// placeOneEach gives the first of some slots to different owners, and returns the rest. A slot stays where it is if it can, as its chunks were fetched there.
+func (m *Merges) placeOneEach(slots []int, owners []process) (rest []int) {
+	n := min(len(slots), len(owners))
+	var moving []int
+	for _, slot := range slots[:n] {
+		if i := slices.Index(owners, m.placed[slot]); i >= 0 {
+			owners = slices.Delete(owners, i, i+1)
+		} else {
+			moving = append(moving, slot)
+		}
+	}
+	for i, slot := range moving {
+		m.placed[slot] = owners[i]
+	}
+	return slots[n:]
 }
 
 // hopeless reports whether no other owner would do better than the one that failed with err.
