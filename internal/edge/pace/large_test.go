@@ -3,6 +3,7 @@ package pace
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // few is the load of one edge of a large region: 18,000 spans a second.
@@ -85,6 +86,41 @@ func TestOneOfManyNodesThatCannotKeepUpHasTracesCounted(t *testing.T) {
 		r.others = slices.Repeat([]Report{fast}, 20)
 		if minutes := r.run(1800, load).minutes(); r.age > 140 || slices.Min(minutes) < min(load, 1.1) || load < 1.5 && r.refused > 0 {
 			t.Errorf("at a load of %v, data was %d s old, and the minutes took %v", load, r.age, minutes)
+		}
+	}
+}
+
+// D1571. It begins without the writers' dictionaries, which cost it three times as much as all its work will.
+func TestAReplayThatGainsLimitsNothingInALargeRegion(t *testing.T) {
+	for _, gains := range []bool{true, false} {
+		r, usual := large(0.2).run(200, few).replay(80), large(0.2).run(200, few)
+		r.meter, r.others = NewMeter(time.Unix(0, r.snap.Last().Time)), slices.Repeat([]Report{usual.report}, 63)
+		r.read = 1.2 / few
+		refused := r.run(15, few).refused
+		if gains {
+			r.read = usual.read
+		}
+		if refused += r.run(120, few).refused; refused > 0 == gains || gains && r.lossy > 0 {
+			t.Errorf("that it gains is %v, and %d s refused and %d lost detail", gains, refused, r.lossy)
+		}
+	}
+}
+
+// D1572. Nearly all of its reading is the definitions of the writers' new dictionaries, and it has fitted nothing yet.
+func TestTheFirstSecondsOfALargeRegionAreNoFlood(t *testing.T) {
+	for _, reading := range []float64{0.4, 0.5, 0.6} {
+		r := large(reading)
+		r.share = 1.0 / 64
+		var lost int
+		for range 60 {
+			r.others = slices.Repeat([]Report{r.report}, 63)
+			lost += r.run(1, few).lossy + r.refused
+			if r.report.Whole*few*capacity/spanBytes > 1.5 {
+				t.Fatalf("with %v of a core for reading, it expects to need %.1f cores", reading, r.report.Whole*few*capacity/spanBytes)
+			}
+		}
+		if lost > 0 {
+			t.Errorf("with %v of a core for reading, %d s refused or lost detail", reading, lost)
 		}
 	}
 }

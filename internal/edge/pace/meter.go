@@ -28,6 +28,8 @@ const (
 	// An edge of a large region gets few spans, and reading them is mostly the fixed cost of its many writers. So there the guess weighs as priorTime of its spans, or as leastPrior.
 	priorSpans, priorWhole, priorCounted = 300_000, 5, 0.25
 	priorTime, leastPrior                = 2 * time.Second, 10_000
+	// Nor does that fixed cost say anything of fitting. So the guess falls in proportion, for a node with under priorShare of the partitions.
+	priorShare = 0.1
 	// A window's merge adds so much to the time for its whole traces, and for its counted ones.
 	// That is more in a region with few spans for each service, so it is measured over merges, up to dearestMerge.
 	wholeMerge, countedMerge, dearestMerge, merges = 0.55, 0.15, 3, 3 * time.Minute
@@ -49,6 +51,8 @@ const (
 	roomy, mergeLag = 0.7, 20 * time.Second
 	// laggedFor is how long a longer lag is held against it.
 	laggedFor = 3 * time.Minute
+	// A replay gains if its lag falls by a second in every gainEvery, but for one long merge.
+	gainEvery = 4
 )
 
 // Step is what one step of a worker did. Spans count each profile as ProfileSpans.
@@ -100,6 +104,8 @@ type Report struct {
 	Room bool `json:"room,omitempty"`
 	// Lagged means that it has lately been seen not to keep up.
 	Lagged bool `json:"lagged,omitempty"`
+	// Gaining means that it replays, and is seen to catch up.
+	Gaining bool `json:"gaining,omitempty"`
 	// Late means that the overload began with spans that had waited at their senders.
 	Late bool `json:"late,omitempty"`
 	// Limit, if not 0, is the most bytes a second that the region may take, however little it keeps of them.
@@ -176,6 +182,8 @@ type Meter struct {
 	next    uint64    // of the last report
 	replays bool      // it has been behind since it was given log positions to read again
 	lagged  time.Time // when it last lagged by over mergeLag
+	// caughtUp is when its replay would end if it only just gained.
+	caughtUp time.Time
 }
 
 // NewMeter returns the meter of a node that starts now.
@@ -209,11 +217,16 @@ func (m *Meter) Report(n Node, now time.Time) (r Report, busy float64) {
 		r.Backlog += seconds(Items(c) * r.cost(c))
 	}
 	r.Behind = len(unread) > manyPositions && r.Backlog > longBacklog
-	m.replays, m.next = behind && (m.replays || n.Next < m.next || m.next == 0), n.Next
+	again := n.Next < m.next || m.next == 0
+	m.replays, m.next = behind && (m.replays || again), n.Next
 	var lag time.Duration
 	if behind {
 		lag = time.Duration(n.Snap.Last().Time - unread[0].Since)
 	}
+	if again {
+		m.caughtUp = now.Add(gainEvery * (lag + mergeLag))
+	}
+	r.Gaining = m.replays && now.Add(gainEvery*lag).Before(m.caughtUp)
 	if behind && !m.replays && !n.Awaits {
 		r.Lag = min(lag, r.Backlog*3/2) // to refuse would not help an idle node
 		r.Behind = r.Behind || r.Lag > longLag
@@ -328,7 +341,7 @@ func (m *Meter) costs(n Node, rate float64) (r Report) {
 	}
 	own := rate * n.Share // items a second
 	prior := min(priorSpans, max(own*spans*priorTime.Seconds(), leastPrior))
-	whole, merge := m.whole.from(priorWhole*read/spans, prior), mergePart(m.merge, wholeMerge)
+	whole, merge := m.whole.from(priorWhole*min(n.Share/priorShare, 1)*read/spans, prior), mergePart(m.merge, wholeMerge)
 	counted, mergeCounted := m.counted.from(priorCounted*whole, prior), mergePart(m.mergeCounted, countedMerge)
 	r.Whole = cost(whole, merge, r.Whole)
 	r.Counted = min(cost(counted, mergeCounted, r.Counted), r.Whole)

@@ -54,7 +54,7 @@ func Next(c *position.Position, snap *position.Snapshot, reports []Report, nodes
 	}
 	rate, busiest := written(snap)
 	pressed := isPressed(snap)
-	reports, easy := excused(reports, rate)
+	reports, easy := excused(withoutReplays(reports, rate), rate)
 	stopped := slices.ContainsFunc(reports, func(r Report) bool { return r.Limit > 0 }) // which no loss of detail would mend
 	if c.Flood = last.Flood; pressed && !stopped {
 		c.Pressed = cmp.Or(last.Pressed, c.Time)
@@ -124,6 +124,16 @@ func slower(reports []Report, c *position.Position) map[string]int64 {
 		}
 	}
 	return slow
+}
+
+// withoutReplays leaves out the few of many nodes whose replays gain, unless they lack memory. A replay begins without the writers'
+// dictionaries, so its costs are far too high, and it would hardly end sooner if the whole region refused for its sake.
+func withoutReplays(reports []Report, rate float64) []Report {
+	others := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return r.Gaining && r.Limit == 0 && rate*r.Memory <= 1 })
+	if len(reports) < manyNodes || 4*len(others) < 3*len(reports) {
+		return reports
+	}
+	return others
 }
 
 // excused reports whether a region has many nodes, of which most have room. A few of so many always seem to be full, as when

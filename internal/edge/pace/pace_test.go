@@ -34,6 +34,7 @@ type region struct {
 	awaits  bool    // as it waits for a silent node
 	perPull float64 // the seconds that the shard waits for each log position, past what is usual
 	trails  uint64  // the log positions that are still on their way to it, as from many writers
+	share   float64 // of the partitions. Its costs are for all of the log, so each item is that much dearer
 	others  []Report
 
 	snap   *position.Snapshot
@@ -56,7 +57,7 @@ type region struct {
 }
 
 func newRegion() *region {
-	r := &region{costs: usual, core: 1, cores: 1, next: 1, snap: &position.Snapshot{}, meter: NewMeter(time.Unix(0, 0))}
+	r := &region{costs: usual, core: 1, cores: 1, share: 1, next: 1, snap: &position.Snapshot{}, meter: NewMeter(time.Unix(0, 0))}
 	r.publish(0, 0)
 	return r
 }
@@ -128,7 +129,7 @@ func (r *region) second(offered float64) {
 	onCore := r.work(left)
 	used := background.Usage{Held: seconds(onCore / left * float64(r.cores)), OnCore: seconds(onCore), Process: seconds(onCore + r.intake*taken)}
 	r.report, r.busy = r.meter.Report(Node{
-		Snap: r.uncommitted(), Next: r.next, Share: 1, Workers: r.cores, Cores: r.cores, Used: used, Awaits: r.awaits, Lateness: time.Duration(late) * time.Second,
+		Snap: r.uncommitted(), Next: r.next, Share: r.share, Workers: r.cores, Cores: r.cores, Used: used, Awaits: r.awaits, Lateness: time.Duration(late) * time.Second,
 		Fits: r.fits * capacity / spanBytes, Window: window * time.Second, Stuck: 35 * time.Second,
 	}, time.Unix(0, r.snap.Last().Time))
 }
@@ -150,7 +151,7 @@ func (r *region) work(left float64) (onCore float64) {
 		read, share := load(r.next), r.snap.Position(r.next).WholeShare()
 		whole, counted := load(r.next-idle)*share, load(r.next-idle)*(1-share)
 		cpu := read*r.read + whole*r.fit + counted*r.count
-		const spans = capacity / spanBytes
+		spans := r.share * capacity / spanBytes
 		r.meter.Add(Step{
 			Read: seconds(read * r.read), Whole: seconds(whole * r.fit), Counted: seconds(counted * r.count), Waited: seconds(r.perPull), Worked: seconds(cpu / left * float64(r.cores)),
 			Items: read * spans, Spans: read * spans, WholeSpans: whole * spans, CountedSpans: counted * spans,
