@@ -29,6 +29,8 @@ const (
 )
 
 // vectors has the tables of a block and the memory for a round. Each field fills whole cache lines.
+//
+//nolint:unused // the assembly reads them
 type vectors struct {
 	symbolSizes   [128]uint8
 	finer         [16][finerCells]uint8

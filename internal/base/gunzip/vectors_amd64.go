@@ -7,7 +7,7 @@ import "golang.org/x/sys/cpu"
 var useVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512GFNI && cpu.X86.HasBMI2
 
 // patterns are the constants that differ from byte to byte of a vector.
-type patterns struct {
+type patterns struct { //nolint:unused // the assembly reads it
 	counting [128]uint8
 	spread   [64]uint8 // gives each word of 64 bits the three bytes from its own number on, from the top down
 	seven    [64]uint8 // where in that word the seven bits from each of the top byte's end
