@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
@@ -85,9 +83,14 @@ type shardReader struct {
 	resource     uint32             // the code of the last record's
 	texts        [remembered][]byte // the last that were spelled
 	spelledTexts uint32             // how many were
-	textCells    []textCell
+	resources    [256]codedValue    // some that were used, by a hash of their codes
+	tables       reuse.Slab[aliasTable]
+	longs        longs
 	someAttrs    []attr
 }
+
+// codedValue is a code and its place in Owner.values.
+type codedValue struct{ code, id uint32 }
 
 // records is those of one chunk, and the number of each one's form.
 type records struct{ forms, spans []byte }
@@ -101,7 +104,8 @@ type spelling struct {
 
 // formReader is where a form's next span goes, and what its last had. It fills one cache line.
 type formReader struct {
-	cells            []uint32
+	cells            []uint32 // its segment's, and spareCells
+	filled           uint32
 	first, variables uint32 // in shardReader.variables
 	caller           uint32
 	numbered         [remembered]uint32
@@ -136,6 +140,7 @@ func (o *Owner) Add(chunks [][]byte) error {
 			}
 		}
 	}
+	r.makeRoom(definitions)
 	for _, list := range definitions {
 		for in := codec.NewReader(list); in.Len() > 0; {
 			if tag, body := in.Byte(), in.Bytes(); in.Err() != nil || !r.define(tag, body) {
@@ -165,6 +170,23 @@ func readRecords(in *codec.Reader) records {
 	return records{forms[:len(in.Take(int(size)))], in.Peek()}
 }
 
+// makeRoom grows some tables at once, which would otherwise be copied many times. It stops where the shard's codes start anew.
+func (r *shardReader) makeRoom(definitions [][]byte) {
+	values, forms := 0, 0
+	for _, list := range definitions {
+		for in := codec.NewReader(list); in.Len() > 0 && in.Err() == nil && in.Peek()[0] != tagCounts; in.Bytes() {
+			tag := in.Byte()
+			values, forms = values+bit(tag == tagValue || tag == tagResource), forms+bit(tag == tagForm)
+		}
+	}
+	r.codes.Reset(values)
+	r.spelled, r.forms, r.owners = slices.Grow(r.spelled, values), slices.Grow(r.forms, forms), slices.Grow(r.owners, forms)
+	// Records spell about as many values again.
+	values = int(min(2*int64(values), max(r.words.left(0), 0)/valueCost))
+	r.values = reuse.Reserve(r.values, values)
+	r.byDigest.Grow(values)
+}
+
 func (r *shardReader) renew() {
 	for _, alias := range r.defined {
 		r.aliases[alias] = 0
@@ -173,7 +195,8 @@ func (r *shardReader) renew() {
 	clear(r.spelled) // so that it keeps no chunk alive
 	r.spelled = reuse.Zeroed(r.spelled, 1)
 	r.lists.Reset(0)
-	r.texts, r.spelledTexts, r.textCells = [remembered][]byte{}, 0, r.textCells[:0]
+	r.texts, r.spelledTexts, r.resources = [remembered][]byte{}, 0, [len(r.resources)]codedValue{}
+	r.longs.forget()
 	r.defined, r.forms, r.owners, r.variables, r.resource = r.defined[:0], r.forms[:0], r.owners[:0], r.variables[:0], 0
 }
 
@@ -212,14 +235,19 @@ func (r *shardReader) define(tag byte, body []byte) bool {
 
 // value returns the place in Owner.values of a code that a service uses, or 0 if it is damaged.
 func (r *shardReader) value(code uint64, user *logged) uint32 {
-	s := &r.spelled[r.codes.Find(code)]
+	return r.spelledValue(&r.spelled[r.codes.Find(code)], &parsedWord{}, user)
+}
+
+// spelledValue is value for a code's spelling. word is what parse has made of that, or zero.
+func (r *shardReader) spelledValue(s *spelling, word *parsedWord, user *logged) uint32 {
 	if s.id != 0 || s.body == nil {
 		return s.id
 	}
 	before := r.interned
 	if s.tag == tagResource {
 		s.id = r.internResource(s.body[4:])
-	} else if s.id = r.intern(s.body[5:], false); s.id != 0 {
+	} else if word.key != nil || r.parse(word, s.body[5:], false, true) {
+		s.id = r.internWord(word, s.body[5:])
 		r.values[s.id].keyNumber = s.body[4]
 	}
 	r.charge(user, before)
@@ -291,15 +319,17 @@ func (r *shardReader) readSpans(counts *codec.Reader) bool {
 		s, cost := f.service, spanCost(&f.segment)
 		f.spans = int(min(int64(n), max(r.spans.left(s.spans), 0)/cost))
 		r.spans.take(&s.spans, int64(f.spans)*cost)
-		cells, s.stopped = cells+f.spans*f.width, s.stopped || f.spans < n
+		cells, s.stopped = cells+f.spans*f.width+spareCells, s.stopped || f.spans < n
 	}
 	room := r.cells.Take(cells)
 	for i, f := range r.owners {
 		if f != nil && f.spans > 0 {
-			f.cells, room = room[:f.spans*f.width], room[f.spans*f.width:]
-			r.forms[i].cells, f.service.segments, r.segments = f.cells, append(f.service.segments, &f.segment), append(r.segments, &f.segment)
+			n := f.spans * f.width
+			f.cells, r.forms[i].cells, room = room[:n:n], room[:n+spareCells], room[n+spareCells:]
+			f.service.segments, r.segments = append(f.service.segments, &f.segment), append(r.segments, &f.segment)
 		}
 	}
+	r.makeTables()
 	for spans > 0 {
 		if len(r.chunks) == 0 {
 			return false
@@ -312,171 +342,5 @@ func (r *shardReader) readSpans(counts *codec.Reader) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(r.forms, func(f formReader) bool { return len(f.cells) > 0 && !f.service.shed })
-}
-
-// readSome reads the next few records of a chunk, and returns how many, or 0 if they are damaged. It first prefetches their forms and cells.
-func (r *shardReader) readSome(chunk *records, most int) int {
-	var room [64]*formReader
-	forms := room[:0]
-	for len(chunk.forms) > 0 && len(forms) < min(most, len(room)) {
-		number, size := codec.WordUvarint(binary.LittleEndian.Uint64(chunk.forms[:8])) // the records and the padding follow
-		if number >= uint64(len(r.forms)) || size > len(chunk.forms) {
-			return 0
-		}
-		prefetch.At(r.forms, int(number))
-		forms, chunk.forms = append(forms, &r.forms[number]), chunk.forms[size:]
-	}
-	for _, f := range forms {
-		prefetch.At(f.cells, 0)
-		prefetch.At(f.cells, prefetch.LineBytes/4)
-	}
-	in := chunk.spans
-	for _, f := range forms {
-		if in = r.readSpan(f, in); len(in) < padding {
-			return 0
-		}
-	}
-	chunk.spans = in
-	return len(forms) * bit(r.internTexts())
-}
-
-// readSpan reads a record of a form, and returns what follows it, or nil if it is damaged.
-func (r *shardReader) readSpan(f *formReader, in []byte) []byte {
-	word := binary.LittleEndian.Uint64(in)
-	head := uint32(word) % (maxMoments << 16)
-	r.lastMoment = max(r.lastMoment, momentIn(head))
-	otherCaller, otherResource := head/newCaller&1, head/newResource&1
-	f.caller ^= (f.caller ^ uint32(word>>24)) & -otherCaller
-	at := 3 + 4*int(otherCaller)
-	r.resource ^= (r.resource ^ binary.LittleEndian.Uint32(in[at:])%span.MaxValues) & -otherResource
-	in = in[at+3*int(otherResource):]
-	if len(f.cells) == 0 || f.service.shed {
-		return r.skipVariables(in, int(f.variables))
-	}
-	resource, variables := r.value(uint64(r.resource), f.service), r.variables[f.first:][:f.variables]
-	if head%newTraceOfRow >= buckets || resource == 0 {
-		return nil
-	}
-	cells := f.cells[:variableCells+len(variables)]
-	cells[headCell], cells[callerCell], cells[resourceCell], f.cells = head, f.caller, resource, f.cells[len(cells):]
-	for cells = cells[variableCells:]; len(variables) > 0; {
-		n := min(len(variables), 8)
-		if len(in) < n+padding {
-			return nil
-		}
-		bytes := binary.LittleEndian.Uint64(in)
-		readAliases(cells, bytes, variables[:n], &r.aliases)
-		in = in[n:]
-		for long := uint(highBits(bytes)) & (1<<n - 1); long != 0; long &= long - 1 {
-			i := bits.TrailingZeros(long)
-			switch word, how := binary.LittleEndian.Uint64(in), byte(bytes>>(8*i&63)); how {
-			case span.BySize:
-				cells[i], in = r.size(r.keys[variables[i].key], uint16(word), f.service), in[2:]
-			case withDigest, withUnsampledDigest:
-				f.service.digests = append(reuse.Reserve(f.service.digests, 1), digested{&cells[i], word, variables[i].opaque, how == withDigest})
-				r.spans.take(&f.service.spans, int64(unsafe.Sizeof(digested{})))
-				in = in[digestBytes:]
-			case span.ByText:
-				end := min(1+int(in[0]), len(in))
-				r.texts[r.spelledTexts%remembered], r.spelledTexts = in[1:end], r.spelledTexts+1
-				r.putOff(&cells[i], &variables[i], in[1:end], f.service)
-				in = in[end:]
-			case withEarlierText, withEarlierText + 1, withEarlierText + 2, withEarlierText + 3:
-				r.putOff(&cells[i], &variables[i], r.texts[how-withEarlierText], f.service)
-			case span.ByNumber:
-				f.numbered[i%remembered], in = r.value(word%span.MaxValues, f.service), in[3:]
-				fallthrough
-			default:
-				cells[i] = f.numbered[i%remembered]
-			}
-			if cells[i] == 0 || len(in) < padding {
-				return nil
-			}
-		}
-		cells, variables = cells[n:], variables[n:]
-	}
-	return in
-}
-
-// skipVariables returns what follows so many variables of a record, or nil if it is damaged.
-func (r *shardReader) skipVariables(in []byte, variables int) []byte {
-	for ; variables > 0 && len(in) >= padding; variables -= 8 {
-		size := min(variables, 8)
-		for _, how := range in[:size] {
-			if how == span.ByText && size < len(in) {
-				end := min(size+1+int(in[size]), len(in)) // another service may use it too
-				r.texts[r.spelledTexts%remembered], r.spelledTexts, size = in[size+1:end], r.spelledTexts+1, end
-			}
-			size += 2*bit(how == span.BySize) + 3*bit(how == span.ByNumber) + digestBytes*bit(how == withDigest || how == withUnsampledDigest)
-		}
-		in = in[min(size, len(in)):]
-	}
-	if len(in) < padding {
-		return nil
-	}
-	return in
-}
-
-// readAliases gives each cell the value of its alias, or else its variable's opaque one.
-func readAliases(cells []uint32, bytes uint64, variables []variable, aliases *[1 << 16]uint32) {
-	cells = cells[:len(variables)]
-	for i := range variables {
-		id, opaque := aliases[variables[i].aliases|uint16(byte(bytes))], variables[i].opaque
-		if id == 0 {
-			id = opaque
-		}
-		cells[i], bytes = id, bytes>>8
-	}
-}
-
-// textCell is a cell whose value is not interned yet.
-type textCell struct {
-	cell *uint32
-	key  *key
-	typ  span.Type
-	text []byte
-	user *logged
-}
-
-// putOff notes the text of a cell for internTexts, and prefetches what that will need.
-func (r *shardReader) putOff(cell *uint32, v *variable, text []byte, user *logged) {
-	c := textCell{cell, r.keys[v.key], r.values[v.opaque].typ, text, user}
-	r.byDigest.Prefetch(span.ShortDigest(span.PairHash(c.key.hash, c.typ, text)))
-	r.textCells = append(r.textCells, c)
-}
-
-// internTexts fills in the cells that were put off, and reports whether their texts are sound.
-func (r *shardReader) internTexts() bool {
-	all := r.textCells
-	defer clear(all) // so that it keeps no chunk alive
-	r.textCells = all[:0]
-	for _, c := range all {
-		if !validValue(c.typ, c.text) {
-			return false
-		}
-		var room [128]byte
-		word, before := append(append(codec.AppendBytes(room[:0], c.key.name), byte(c.typ)), c.text...), r.interned
-		flipNumber(c.typ, word[len(word)-len(c.text):])
-		*c.cell = r.internPair(c.key, c.typ, false, c.text, word)
-		r.charge(c.user, before)
-	}
-	return true
-}
-
-// size returns the place in Owner.values of a key's integer, which a service uses.
-func (r *shardReader) size(k *key, n uint16, user *logged) uint32 {
-	if int(n) >= len(k.sizes) || k.sizes[n] == 0 {
-		before := r.interned
-		r.addSize(k, n)
-		r.charge(user, before)
-	}
-	return k.sizes[n]
-}
-
-func (o *Owner) addSize(k *key, n uint16) {
-	var room [128]byte
-	o.interned += 4 * int64(max(int(n)+1-len(k.sizes), 0))
-	k.sizes = reuse.Extend(k.sizes, int(n)+1)
-	k.sizes[n] = o.intern(binary.BigEndian.AppendUint64(append(codec.AppendBytes(room[:0], k.name), byte(span.TypeInt)), uint64(n)), false)
+	return !slices.ContainsFunc(r.forms, func(f formReader) bool { return int(f.filled) < len(f.cells)-spareCells && !f.service.shed })
 }

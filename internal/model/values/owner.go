@@ -29,6 +29,7 @@ type Owner struct {
 	doubtful   map[shared.Key]bool // see Log.Doubtful
 	lastMoment Moment              // that any span has
 	keys       []*key
+	lastKey    *key             // that was parsed
 	page       *strings.Builder // see keepWord
 	maybe      []uint64         // a bit for each value's digest, by some of its bits, which spares most looks at byDigest
 }
@@ -44,6 +45,7 @@ type memory struct {
 	formList reuse.Slab[formOwner]
 	attrs    reuse.Slab[attr]
 	cells    reuse.Slab[uint32]
+	digests  reuse.Slab[digested]
 	values   []value // from 1
 	// byDigest has each value under its hash's short digest, or if another has taken that, under its digest or the next number that is free.
 	byDigest reuse.Numbers
@@ -57,6 +59,7 @@ func (o *Owner) begin() {
 	o.formList.Reset()
 	o.attrs.Reset()
 	o.cells.Reset()
+	o.digests.Reset()
 	o.byDigest.Reset(1 << 13)
 }
 
@@ -73,12 +76,22 @@ func (o *Owner) Release() {
 // logged is what the shards logged of one service.
 type logged struct {
 	segments []*segment
-	digests  []digested
-	stopped  bool // some spans are left out
-	shed     bool // all are
-	unshared bool // some are in no tree, or in one that lacks their shared values
+	digests  [][]digested // in pages
+	stopped  bool         // some spans are left out
+	shed     bool         // all are
+	unshared bool         // some are in no tree, or in one that lacks their shared values
 
 	words, spans int64 // what it has of each allowance
+}
+
+func (s *logged) addDigest(pages *reuse.Slab[digested], d digested) {
+	last := len(s.digests) - 1
+	if last < 0 || len(s.digests[last]) == cap(s.digests[last]) {
+		const least, doublings = 8, 7
+		last++
+		s.digests = append(s.digests, pages.Take(least << min(last, doublings))[:0])
+	}
+	s.digests[last] = append(s.digests[last], d)
 }
 
 // value is a pair or a whole resource.
@@ -130,9 +143,6 @@ func (o *Owner) keepWord(word []byte) string {
 // named returns the place in o.values of the value with a digest, or 0.
 func (o *Owner) named(digest uint64) uint32 {
 	short := span.ShortDigest(digest)
-	if word, mask := o.maybeOf(short); *word&mask == 0 {
-		return 0
-	}
 	if id := o.byDigest.Find(short); digest == short || span.Digest(o.values[id].hash) == digest {
 		return id
 	}
@@ -151,29 +161,57 @@ func (o *Owner) index() {
 	}
 }
 
-// intern returns the place of a word in o.values, or 0 if it is damaged.
-func (o *Owner) intern(word []byte, resource bool) uint32 {
+// parsedWord is what a word says, but for its text.
+type parsedWord struct {
+	hash              uint64
+	key               *key
+	typ               span.Type
+	opaque, remainder bool
+}
+
+// hashOf returns that of one of the key's values. That of a span's named value is its pair's.
+func (k *key) hashOf(typ span.Type, opaque bool, text []byte) uint64 {
+	return span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(k.resource)<<9), typ, text)
+}
+
+// parse sets p, unless a word is damaged, or its key is new and may not be added.
+func (o *Owner) parse(p *parsedWord, word []byte, resource, addKey bool) bool {
 	var number [8]byte
 	name, typ, opaque, text, ok := splitWord(word, &number)
 	if !ok {
-		return 0
+		return false
 	}
-	k := o.byName[bit(resource)][string(name)]
+	k := o.lastKey
+	if k == nil || k.name != string(name) || k.resource != resource {
+		k = o.byName[bit(resource)][string(name)]
+	}
 	if k == nil {
+		if !addKey {
+			return false
+		}
 		k = &key{name: string(name), hash: xxh3.Hash(name), resource: resource, number: uint32(len(o.keys))}
 		o.byName[bit(resource)][k.name], o.keys = k, append(o.keys, k)
 		o.interned += keyCost
 	}
-	return o.internPair(k, typ, opaque, text, word)
+	*p, o.lastKey = parsedWord{k.hashOf(typ, opaque, text), k, typ, opaque, opaque && len(text) == 0}, k
+	return true
 }
 
-// internPair is intern for a word that is split already.
-func (o *Owner) internPair(k *key, typ span.Type, opaque bool, text, word []byte) uint32 {
-	// That of a span's named value is its pair's.
-	id, fresh := o.place(span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(k.resource)<<9), typ, text), k, word)
+// intern returns the place of a word in o.values, or 0 if it is damaged.
+func (o *Owner) intern(word []byte, resource bool) uint32 {
+	var p parsedWord
+	if !o.parse(&p, word, resource, true) {
+		return 0
+	}
+	return o.internWord(&p, word)
+}
+
+// internWord is intern for a word that is parsed already.
+func (o *Owner) internWord(p *parsedWord, word []byte) uint32 {
+	id, fresh := o.place(p.hash, p.key, word)
 	if v := &o.values[id]; fresh {
-		v.typ, v.opaque, v.remainder = typ, opaque, opaque && len(text) == 0
-		k.inSlot++
+		v.typ, v.opaque, v.remainder = p.typ, p.opaque, p.remainder
+		p.key.inSlot++
 	}
 	return id
 }

@@ -41,7 +41,8 @@ type scratch struct {
 	tallies []tally  // all zero between groups
 	uses    []uint32 // all zero between services
 	tuples  []tuple
-	inGroup []uint32 // those with a tally
+	inGroup []uint32   // those with a tally
+	ones    [128]tally // of each of the spans at hand
 	inRow   []*key
 	inOp    []uint32 // of used: those that the operation at hand has
 	touched uint32   // keeps loads from being optimized away
@@ -265,7 +266,7 @@ func (b *builder) surveyRow(r *row, all *sum) {
 			if all.spans() == groupSpans {
 				b.closeGroup(all, r.status == span.StatusError)
 			}
-			n := min(len(cells), s.width*int(min(groupSpans-all.spans(), 1<<10)))
+			n := min(len(cells), s.width*min(int(groupSpans-all.spans()), len(b.ones)))
 			whole := b.tallySpans(r, cells[:n], s.width, tail, all)
 			for _, a := range s.attrs {
 				if a.cell == 0 {
@@ -283,17 +284,53 @@ func (b *builder) surveyRow(r *row, all *sum) {
 
 // tallySpans adds some spans of a row to the tallies of their resources and variables, and to a sum. It returns the tally of them all.
 func (b *builder) tallySpans(r *row, cells []uint32, width int, tail uint32, all *sum) (whole tally) {
-	n, heads := len(b.inGroup), uint64(0)
-	inGroup := slices.Grow(b.inGroup, len(cells))[:n+len(cells)]
-	for ; len(cells) > 0; cells = cells[width:] {
-		head := cells[headCell]
+	var squares, heads uint64
+	ones := b.ones[:len(cells)/width]
+	for i := range ones {
+		head := cells[i*width+headCell]
 		log := logs[head%newTraceOfRow]
-		one := tallyOf(log, log > tail)
-		whole, all.squares, heads = whole+one, all.squares+uint64(log*log), heads+uint64(head/newTraceOfRow&1)+uint64(head/newTraceOfService&1)<<32
-		n = tallyCells(b.tallies, inGroup, n, cells[resourceCell:width], one)
+		ones[i] = tallyOf(log, log > tail)
+		whole, squares, heads = whole+ones[i], squares+uint64(log*log), heads+uint64(head&newTraceOfRow)+uint64(head&newTraceOfService)<<32
 	}
-	b.inGroup, r.traces, b.traces, all.tally = inGroup[:n], r.traces+int(uint32(heads)), b.traces+heads>>32, all.tally+whole
+	r.traces, b.traces = r.traces+int(uint32(heads)/newTraceOfRow), b.traces+heads>>32/newTraceOfService
+	// Few values are still new to a group that has had many spans, so a branch for those is then guessed well.
+	if all.spans() >= 128 {
+		b.tallyKnown(cells, width, ones)
+	} else {
+		n := len(b.inGroup)
+		inGroup := slices.Grow(b.inGroup, len(cells))[:n+len(cells)]
+		for i, one := range ones {
+			n = tallyCells(b.tallies, inGroup, n, cells[i*width+resourceCell:(i+1)*width], one)
+		}
+		b.inGroup = inGroup[:n]
+	}
+	all.tally, all.squares = all.tally+whole, all.squares+squares
 	return whole
+}
+
+// tallyKnown is builder.tally for each cell of some spans.
+func (b *builder) tallyKnown(cells []uint32, width int, ones []tally) {
+	tallies := b.tallies
+	for i, one := range ones {
+		for rest := cells[i*width+resourceCell : (i+1)*width]; len(rest) > 0; {
+			if rest = addToKnown(tallies, rest, one); len(rest) > 0 {
+				b.tally(rest[0], one)
+				rest = rest[1:]
+			}
+		}
+	}
+}
+
+// addToKnown adds to the tallies of some cells, up to the first that has none. It returns the cells from that on.
+func addToKnown(tallies []tally, cells []uint32, add tally) []uint32 {
+	for i, id := range cells {
+		t := tallies[id]
+		if t == 0 {
+			return cells[i:]
+		}
+		tallies[id] = t + add
+	}
+	return nil
 }
 
 // tallyCells is builder.tally for each cell, without a branch. It returns how many of inGroup are then in use.

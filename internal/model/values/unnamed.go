@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -34,14 +35,29 @@ func standsFor(p *span.Pair, text string) bool {
 // resolve gives each cell that has a digest its value: the one that some edge has named, or else a placeholder of its own if its key has few.
 func (b *builder) resolve(s *logged) {
 	var unnamed []*digested
-	for i := range s.digests {
-		const ahead = 16
-		b.byDigest.Prefetch(span.ShortDigest(s.digests[min(i+ahead, len(s.digests)-1)].digest))
-		d := &s.digests[i]
-		if k, named := b.values[d.opaque].key, b.named(d.digest); named != 0 && b.values[named].key == k {
-			*d.cell, b.list(k).digested = named, true
-		} else if b.list(k).note(d); k.hasFewDigests() {
-			unnamed = append(unnamed, d)
+	for _, page := range s.digests {
+		// Few digests are of a value that is named. Those that may be are listed first, so that their cache misses overlap.
+		b.bySpan = reuse.Resize(b.bySpan, len(page)+1)
+		maybe, n := b.bySpan, 0
+		for i := range page {
+			word, mask := b.maybeOf(span.ShortDigest(page[i].digest))
+			maybe[n] = uint32(i)
+			n += bit(*word&mask != 0)
+		}
+		for _, i := range maybe[:n] {
+			b.byDigest.Prefetch(span.ShortDigest(page[i].digest))
+		}
+		maybe[n] = uint32(len(page))
+		for i := range page {
+			d, named := &page[i], uint32(0)
+			if maybe[0] == uint32(i) {
+				named, maybe = b.named(d.digest), maybe[1:]
+			}
+			if k := b.values[d.opaque].key; named != 0 && b.values[named].key == k {
+				*d.cell, b.list(k).digested = named, true
+			} else if b.list(k).note(d); k.hasFewDigests() {
+				unnamed = append(unnamed, d)
+			}
 		}
 	}
 	places := map[uint64]uint32{}

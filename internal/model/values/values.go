@@ -12,7 +12,8 @@
 // In the order of a span's way, the files are:
 //
 //	log, digests        a shard appends each span to the chunks of its slot
-//	chunks, owner       the slot's owner sorts them by form
+//	chunks, records,    the slot's owner sorts them by form
+//	owner
 //	unnamed, survey,    it learns which values are causes, and which to keep,
 //	causes, keep
 //	build, join,        and counts a Table
