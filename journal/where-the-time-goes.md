@@ -315,3 +315,12 @@ Five 4-core edges were half idle. The leader's loss of power made one window 128
 | 83 small edges | A third of the heap and half of a shard's time are the other edges' dictionaries. The largest slot takes 48 s where the median takes 5 | Share definitions between writers, and split a busy service's slot |
 | The center's CPU | 39 CPU-s to apply a model and 18 for its joins and answers, with two regions to a node of 4 cores | Show counts before the index of values is made. Finish the oldest model first, and move a waiting region to an idle node |
 | The edges' CPU | [A flat profile](what-an-edge-still-costs.md), at 2.8 times the kernels | |
+
+## The eleventh question, written before the eleventh run
+
+The sizing guide calls for five 4-core edges a region, and guesses that twelve regions and 50 operators need seven center nodes of 8 cores. Nobody has run that size, and the fat variant has never been run at its full rate.
+Before we choose what to speed up, three installations of 8d773cc6 run side by side for seven minutes, and give us profiles:
+
+1. Twelve regions of that size. Are they fresh without operators, with them, and while a leader and a center node die?
+2. 83 one-core edges at 1.5 million spans/s, with the default memory, and then a rolling restart. What do the slowest edges do?
+3. Five 8-core edges at 500,000 fat spans/s. What gives first?
