@@ -1,6 +1,6 @@
 # X1033: six more spellings of listed credentials are kept
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester of senders and profiles, on 0ab53f81.
 
@@ -14,4 +14,6 @@
 
 **Runs.** `credentials_in_more_forms`: 3 of 3 runs.
 
-**Tests.** `intake/credentials_in_more_forms` is expected to fail.
+**Fix.** Each form has a rule. A zero byte is read as a space, in the one place that decodes characters, so every rule for command lines takes it. `ACL SETUSER` also loses passwords that it removes with `<`. A flag with a slash needs a sign of Windows or a value that looks like a key, because a route such as `/token:refresh` has the same form.
+
+**Tests.** `TestRarerSpellingsOfCredentials` in `internal/span/redact`. Without this fix and that of X70+, 25 of its texts fail. The script is `intake/credentials_in_more_forms`.

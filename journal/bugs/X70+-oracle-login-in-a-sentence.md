@@ -1,6 +1,6 @@
 # X70+: an Oracle password before a bare alias is stored
 
-**Status:** open. It is what the fix of [X70](X70-oracle-login-and-json-patch.md) left.
+**Status:** fixed.
 
 **Found by** a model that read this journal for what its fixes left, on 0ab53f81.
 
@@ -8,4 +8,6 @@
 
 **Cause.** It has the form of `actions/checkout@v4`. No rule blanks every such login and nothing else, but an Oracle error code in the same text could decide some.
 
-**Tests.** `TestOraclesLoginLosesItsPasswordInASentence` in `internal/span/redact` is expected to fail.
+**Fix.** One of Oracle's error codes, or the words "logon denied", within 256 characters before the login now decides. With no such sign, `scott/tiger@ORCL` and `actions/checkout@v4` are the same form, so no rule can blank one and keep the other. The manual lists what is needed.
+
+**Tests.** `TestRarerSpellingsOfCredentials` in `internal/span/redact`.

@@ -41,7 +41,8 @@ var inWord = func() (is [256]bool) {
 	return is
 }()
 
-func startsEscape(b byte) bool { return b == '%' || b == '\\' || b == '&' }
+// startsEscape reports whether a byte may stand for another character.
+func startsEscape(b byte) bool { return b == '%' || b == '\\' || b == '&' || b == 0 }
 
 // char returns the character at a place.
 func (s *scanner) char(at int) char {
@@ -63,6 +64,9 @@ func (s *scanner) urlChar(at int) char {
 		return char{from: len(s.text), to: len(s.text)}
 	}
 	c := char{from: at, to: at + 1, c: s.text[at]}
+	if c.c == 0 { // Linux puts it between a command's arguments
+		c.c = ' '
+	}
 	for c.c == '%' && c.percent < deepest {
 		decoded := s.punctuation(c.to)
 		if decoded == 0 {

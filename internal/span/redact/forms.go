@@ -22,6 +22,7 @@ type form uint8
 
 const (
 	anyWord form = iota
+	aclRules
 	sqlText
 	bearerToken
 	basicLogin
@@ -41,7 +42,7 @@ var (
 		"password":        {spaces + "+(", regexp.MustCompile(`^(?i)(?:[\s+]+FOR[\s+][^=]+=)?[\s+(]+`), sqlText},
 		"requirepass":     {" +", gap, anyWord},
 		"masterauth":      {" +", gap, anyWord},
-		"setuser":         {" +", regexp.MustCompile(`^[^>\r\n]*[ +]>`), anyWord},
+		"setuser":         {" +", regexp.MustCompile(`^(?:[^<>\r\n]|[^ +>\r\n]<)*[ +][<>]`), aclRules},
 		"migrate":         {" ", regexp.MustCompile(`^(?i) \S+ \d+ .* (?:AUTH|AUTH2 \S+) `), anyWord},
 		"oracle":          {":", regexp.MustCompile(`^(:\w+:[\w$#]+/)[^@]+@`), oracleLogin},
 		"services":        {"/", regexp.MustCompile(`^/T[A-Z\d]{2,}/B[A-Z\d]{2,}/`), pathSegment}, // Slack
@@ -61,12 +62,14 @@ func (s *scanner) afterKeyword(k keyword, word string) {
 	}
 	switch k.value {
 	case anyWord:
-		if !s.quoted(s.char(from)) {
-			s.bare(from, spaces, next.percent)
+		s.oneWord(from, next.percent)
+	case aclRules: // each adds a password or removes one, but <name> is a manual's
+		for ; from >= 0 && (s.text[from-1] != '<' || !strings.HasSuffix(s.peek(from, spaces, next.percent), ">")); from = s.match(k.separator, max(s.at, from)) {
+			s.oneWord(from, next.percent)
 		}
 	case sqlText: // in lower case these are also words of a sentence
-		if isSQL := word[1] < 'a' || s.kind == Statement; isSQL && !s.quoted(s.char(from)) && lower(word[0]) == 'i' {
-			s.bare(from, spaces+";", next.percent)
+		if word[1] < 'a' || s.kind == Statement {
+			s.sqlPassword(from, lower(word[0]) == 'i', next.percent)
 		}
 	case bearerToken: // unless that is a word, as in "Bearer token missing"
 		const shortest = 6
@@ -87,6 +90,42 @@ func (s *scanner) afterKeyword(k keyword, word string) {
 	case oracleLogin:
 		s.blank(from, s.until(from, len(s.text), "@", deepest).from)
 	}
+}
+
+func (s *scanner) oneWord(from int, percent uint8) {
+	if !s.quoted(s.char(from)) {
+		s.bare(from, spaces, percent)
+	}
+}
+
+var (
+	// dollarQuote matches what opens a text in PostgreSQL, and closes it again.
+	dollarQuote = regexp.MustCompile(`^\$(?:[A-Za-z_]\w*)?\$`)
+	// replacing matches what lies between a new password and the old one.
+	replacing = regexp.MustCompile(`^(?i)[\s+]+REPLACE[\s+]+`)
+)
+
+// sqlPassword blanks the password of a user whom a statement makes or changes. After IDENTIFIED it needs no quotes, and the old one may follow.
+func (s *scanner) sqlPassword(from int, identified bool, percent uint8) {
+	for ; from >= 0; from = s.match(replacing, max(s.at, from)) {
+		switch {
+		case s.quoted(s.char(from)):
+		case identified:
+			s.bare(from, spaces+";", percent)
+		default:
+			s.dollarQuoted(from)
+		}
+	}
+}
+
+// dollarQuoted blanks a text in dollar quotes, if one starts at a place. One that is cut off goes to the end.
+func (s *scanner) dollarQuoted(from int) bool {
+	start := s.match(dollarQuote, from)
+	if start >= 0 {
+		text, _, _ := strings.Cut(s.text[start:], s.text[from:start])
+		s.blank(start, start+len(text))
+	}
+	return start >= 0
 }
 
 const afterToken = spaces + quotes + "&;,)]}<"

@@ -191,6 +191,7 @@ func (s *scanner) beside(name string, next, after char) {
 // apart looks for the value of a name that no separator follows. next is the character after the name, and after the first past any quotes and spaces.
 func (s *scanner) apart(next, after char) {
 	switch {
+	case after.in("\r\n;") && s.formPart(next):
 	case after.in("\r\n"):
 		if from := s.match(valueBelow, next.from); from >= 0 && !s.quoted(s.char(from)) {
 			s.bare(from, "\r\n", after.percent)
@@ -207,4 +208,38 @@ func (s *scanner) apart(next, after char) {
 			at = s.past(s.at, spaces+"+,").from
 		}
 	}
+}
+
+var (
+	// partsName matches the header that names a part of a multipart form, as it was sent.
+	partsName = regexp.MustCompile(`(?i)form-data; ?name=[\\"]*[\w.\[\]-]*$`)
+	// restOfLine matches up to the next line.
+	restOfLine = regexp.MustCompile(`^[^\n]*\n`)
+)
+
+// formPart blanks the body of a part of a multipart form, if the name before a character is that part's.
+func (s *scanner) formPart(next char) bool {
+	const mostHeaders = 4
+	if !partsName.MatchString(s.text[max(next.from-reach, 0):next.from]) {
+		return false
+	}
+	at := s.match(restOfLine, next.from)
+	for n := 0; at >= 0 && n < mostHeaders && !s.char(at).in("\r\n"); n++ {
+		at = s.match(restOfLine, at)
+	}
+	if at < 0 || !s.char(at).in("\r\n") {
+		return false
+	}
+	from := s.past(at, "\r\n").from
+	if strings.HasPrefix(s.text[from:], "--") && s.match(restOfLine, at) != from { // the body is empty
+		return true
+	}
+	end := s.char(from)
+	for ; end.c != 0; end = s.char(end.to) { // a key's lines start with five dashes, and so do some boundaries
+		if rest := s.text[s.past(end.from, "\r\n").from:]; end.in("\r\n") && strings.HasPrefix(rest, "--") && !strings.HasPrefix(rest, "-----END") {
+			break
+		}
+	}
+	s.blank(from, end.from)
+	return true
 }

@@ -18,6 +18,9 @@ var (
 	// loginArgument matches an argument that is a login, up to its password.
 	loginArgument = regexp.MustCompile(`^(?i)((?:userid=)?[a-z][\w$#]*/)[^/]+(?:$|@)`)
 
+	// signOfOracle matches the code of one of Oracle's errors, or the words with which it refuses a login.
+	signOfOracle = regexp.MustCompile(`\b(?:ORA|SP2|TNS)-\d{4}|logon denied`)
+
 	// connectionEndings end the names of connection strings, and the command that takes one.
 	connectionEndings = []string{"connectionstring", "connectstring", "connstring", "connstr", "dsn", "connect", "conn"}
 
@@ -31,7 +34,8 @@ func (s *scanner) slashLogin(slash char) {
 	if ahead := s.text[slash.to:limit]; !strings.Contains(ahead, "@") && !strings.Contains(ahead, "40") {
 		return
 	}
-	announced := s.kind == Connection || s.program != nil && s.program.isOracles || hasEnding(s.words[0], connectionEndings)
+	announced := s.kind == Connection || s.program != nil && s.program.isOracles || hasEnding(s.words[0], connectionEndings) ||
+		signOfOracle.MatchString(s.text[max(slash.from-longest, 0):slash.from])
 	if open := s.char(slash.to); open.in(`"'`) { // as a password with odd characters is written
 		end := s.until(open.to, limit, string(open.c), open.percent)
 		if at := s.char(end.to); at.c == '@' && (announced || s.match(oracleServer, at.to) >= 0 || s.match(portAndService, at.to) >= 0) {

@@ -197,6 +197,7 @@ func (s *scanner) afterEquals(name string, equals char) {
 	case c.c == '=' && s.lead != ';': // a comparison
 		s.quoted(s.past(c.to, "= "))
 	case s.sql.inside && c.c == '"' && s.char(s.char(s.wordEnd(c.to)).to).c == '.': // "table"."column"
+	case s.sql.inside && c.c == '$' && s.dollarQuoted(c.from):
 	case s.structured(c), s.headerWords(name, c, "\r\n,]}", percent):
 	case s.kind == Argument && equals.from == len(name):
 		s.bare(equals.to, "", 0)
@@ -233,6 +234,10 @@ func (s *scanner) afterColon(name string, colon char) {
 		return
 	}
 	tight := c.from == colon.to
+	if tight && s.isWindowsFlag(name, c) {
+		s.bare(c.from, spaces, percent)
+		return
+	}
 	if s.before == '/' || s.before == ':' || tight && (s.kind == Name || c.c == ':' && s.isPathInCode(name, c.to)) { // a host, a path, an ARN or a function
 		return
 	}
@@ -262,6 +267,21 @@ func (s *scanner) afterColon(name string, colon char) {
 	if is {
 		s.bare(c.from, stops, percent)
 	}
+}
+
+// signOfWindows matches a program's file, a path with backslashes, or another flag with a slash.
+var signOfWindows = regexp.MustCompile(`(?i)\.(?:exe|cmd|bat|ps1)\b|\\\w| /\w+[: ]`)
+
+// isWindowsFlag reports whether a name is that of a flag such as /password:value. A route such as /token:refresh has the same form.
+func (s *scanner) isWindowsFlag(name string, value char) bool {
+	slash := s.at - len(name) - 1
+	if s.before != '/' || s.kind == Name || s.text[slash] != '/' {
+		return false
+	} else if slash == 0 {
+		return s.kind == Argument
+	}
+	return strings.IndexByte(" \t\x00\"", s.text[slash-1]) >= 0 &&
+		(signOfWindows.MatchString(s.text[max(slash-reach, 0):slash]) || s.text[slash-1] != '"' && looksLikeKey(s.peek(value.from, spaces, 0)))
 }
 
 // isPathInCode reports whether what follows "::" is written like a function, goes on as a call or a longer path does, or is in a list of such.
