@@ -48,6 +48,9 @@ func (c *center) handler(queries *http.ServeMux) http.Handler {
 		return cmp.Or(err, c.standing.Ready())
 	})
 	gate := signin.Gate{SignIn: c.Config.SignIn, Full: c.Guard()}
+	if gate.OIDC != nil {
+		gate.Ended = signin.FollowEndedSessions(c.Cluster.Context(), c.Cluster)
+	}
 	gate.ViewerTokens, gate.ProxyTokens = c.SignInTokens()
 	answers := measured(queries)
 	mux.Handle("/", gate.Handler(prom.LiveRulesTo(answers, api.Yielding(c.ledger.Behind, background.Cores()/2, answers))))

@@ -30,7 +30,7 @@ func (e Env) Guard() access.Guard {
 	return g
 }
 
-// SignInTokens returns the present tokens of a center's viewers and of its proxy. Each is nil if there is no such file.
+// SignInTokens returns the present tokens of a center's viewers and of its proxy. Each may be nil.
 func (e Env) SignInTokens() (viewers, proxy func() []string) { return e.viewerTokens, e.proxyTokens }
 
 // followTokenFiles keeps every kind of token up to date until ctx ends.
@@ -43,10 +43,13 @@ func (e *Env) followTokenFiles(ctx context.Context) {
 	}
 }
 
-// refuseRetiredTokens leaves out of every kind the tokens that the node's group has retired.
+// refuseRetiredTokens leaves out of every kind the tokens that the node's group has retired, and keeps a viewer's token from rising.
 func (e *Env) refuseRetiredTokens() {
 	for kind, tokens := range map[string]*func() []string{"data": &e.tokens, "monitor": &e.monitorTokens, "viewer": &e.viewerTokens, "proxy": &e.proxyTokens} {
 		*tokens = withoutRetired(e.Cluster, kind, *tokens)
+	}
+	if e.Config.Role != pki.Edge {
+		e.viewerTokens = withFormerViewers(e.Cluster, e.viewerTokens, e.tokens)
 	}
 }
 

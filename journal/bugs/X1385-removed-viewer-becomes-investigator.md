@@ -1,6 +1,6 @@
 # X1385: removing a token from the viewers' file can make it an investigator's
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester of the operator's tools, as a lead, on 0ab53f81.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `Gate.identify` in `center/signin` goes by the present tokens of each file, and a token is retired only for the kind of file that it left.
 
-**Tests.** `TestRemovingAViewersTokenNeverRaisesItsRole` in `internal/center/signin` is expected to fail. It changes the tokens that a gate is given, and runs no node.
+**Fix.** Each node already records the hashes of the viewers' tokens that it has held. A token of `token_file` that is in any node's record now stays a viewer's, through restarts, on new nodes, and after the viewers' file is gone. It costs this: a viewer cannot be promoted by moving the token, and needs a new one.
+
+**Tests.** `TestRemovingAViewersTokenNeverRaisesItsRole` moved to `internal/node`, where it uses real files and a simulated group. Three of its checks fail without the fix.

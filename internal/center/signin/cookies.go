@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -39,17 +40,17 @@ func (c cookies) set(w http.ResponseWriter, name string, value any, life time.Du
 	})
 }
 
-// get reports whether the request has a valid cookie of that name.
-func (c cookies) get(r *http.Request, name string, value any) bool {
+// get reports whether the request has a valid cookie of that name. The id is the same for all its copies, and cannot serve as one.
+func (c cookies) get(r *http.Request, name string, value any) (id string, ok bool) {
 	cookie, err := r.Cookie(name)
 	if err != nil {
-		return false
+		return "", false
 	}
 	content, signature, _ := strings.Cut(cookie.Value, ".")
 	if !hmac.Equal([]byte(signature), []byte(c.signature(name, content))) {
-		return false
+		return "", false
 	}
 	text, err := base64.RawURLEncoding.DecodeString(content)
 	read := cookieContent{Value: value}
-	return err == nil && json.Unmarshal(text, &read) == nil && time.Now().Before(read.Until)
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(signature))), err == nil && json.Unmarshal(text, &read) == nil && time.Now().Before(read.Until)
 }

@@ -108,7 +108,7 @@ func (p *provider) signIn(w http.ResponseWriter, r *http.Request) error {
 
 func (p *provider) callback(w http.ResponseWriter, r *http.Request) error {
 	ctx, name, a := r.Context(), attemptCookie+r.FormValue("state"), attempt{}
-	if !p.cookies.get(r, name, &a) {
+	if _, ok := p.cookies.get(r, name, &a); !ok {
 		return refuse(http.StatusBadRequest, "this browser did not begin the sign-in, or it took over %v; open %s again", attemptLife, p.url("/"))
 	}
 	p.cookies.set(w, name, nil, -time.Second)
@@ -142,12 +142,6 @@ func (p *provider) callback(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (p *provider) signOut(w http.ResponseWriter, _ *http.Request) error {
-	p.cookies.set(w, sessionCookie, nil, -time.Second)
-	fmt.Fprintln(w, "You are signed out of tracefold. You may still be signed in at your identity provider.")
-	return nil
-}
-
 // identify goes by a request's ID token, or else by its session.
 func (p *provider) identify(r *http.Request) (User, error) {
 	var who person
@@ -161,7 +155,7 @@ func (p *provider) identify(r *http.Request) (User, error) {
 			return User{}, refuse(http.StatusUnauthorized, "the token may have been issued to another application: its azp must be %q, or it must have no azp and no other audience", p.OIDC.ClientID)
 		}
 		who = p.person(said, nil)
-	} else if !p.cookies.get(r, sessionCookie, &who) {
+	} else if _, ok := p.session(r, &who); !ok {
 		return User{}, errUnknown
 	}
 	return p.user(who, "oidc")

@@ -1,8 +1,8 @@
 // Package signin finds out who makes each request to a center, and whether they may use real traces.
 //
 // Gate puts the user in the request's context. The archive, through which every real span is read, calls UseRealTraces
-// with that context, and it refuses one without a user. Nothing is stored: a session is a signed cookie,
-// which any center node can check. docs/reference/sign-in.md describes it for users.
+// with that context, and it refuses one without a user. A session is a signed cookie, which any center node
+// can check against the group's list of those that have ended. docs/reference/sign-in.md describes it for users.
 package signin
 
 import (
@@ -43,6 +43,8 @@ type Gate struct {
 	Full access.Guard
 	// ViewerTokens and ProxyTokens return the present ones. Each may be nil.
 	ViewerTokens, ProxyTokens func() []string
+	// Ended is needed only with OIDC.
+	Ended *EndedSessions
 }
 
 // refusal is an error with its HTTP status.

@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/center/signin/signintest"
 	"tracefold/internal/node/access"
 	"tracefold/internal/node/config"
+	"tracefold/internal/node/coord"
 )
 
 // site is a gate with every way in. Behind it, each route says who asks, and whether they may use real traces.
@@ -23,6 +24,7 @@ type site struct {
 	*testing.T
 	*signintest.Provider
 	gate Gate
+	etcd *coord.Mem
 	url  string
 }
 
@@ -35,6 +37,8 @@ func newSite(t *testing.T) *site {
 		Proxy:   &config.Proxy{UserHeader: "x-user", GroupsHeader: "x-groups"},
 		Viewers: []string{"group:staff", "domain:example.net"}, Investigators: []string{"group:sre", "boss", "kim@example.net", "id:7"},
 	}}
+	s.etcd = coord.NewMem(3)
+	s.gate.Ended = FollowEndedSessions(t.Context(), s.etcd.Join(t.Context(), coord.Member{Name: "a", ID: "a"}))
 	server.Config.Handler = s.gate.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		err := UseRealTraces(r.Context(), "test")
 		fmt.Fprint(w, r.Context().Value(visitKey{}).(visit).Name, " real=", err == nil, " ", r.URL, " ", err)
