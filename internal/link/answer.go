@@ -23,6 +23,9 @@ import (
 // usualCacheBytes is what an answerer keeps in memory, unless it is told. An ask is needed again for each new span index in its reach.
 const usualCacheBytes = 192 << 20
 
+// searchesAtOnce bounds the memory of a round. A search holds the column of its span index and some filters, which is 20 MB or so at the full rate.
+const searchesAtOnce = 3
+
 // answerer answers the center's asks from the region's span indexes, during one term.
 type answerer struct {
 	spool    *spool.Spool
@@ -86,7 +89,12 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 	if err != nil {
 		return err
 	}
+	// A span index is read from the region's other nodes, so several are searched at once, and beside the fetching of later asks.
+	var searches errgroup.Group
+	searches.SetLimit(searchesAtOnce)
 	reply, began := &Reply{From: r.From, To: r.To}, time.Now()
+	var answers []*Answer
+	copies := map[time.Time]int{} // of each window's span index
 	for _, window := range r.SpanIndexes {
 		var asked []askName
 		for region, w := range r.Asked(window, a.spool.Window()) {
@@ -96,24 +104,37 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 			continue
 		}
 		stored := slices.DeleteFunc(slices.Clone(kept), func(r spool.SpanIndex) bool { return !r.Start.Equal(window) })
-		if len(stored) == 0 {
-			reply.Answers = append(reply.Answers, Answer{Window: window})
+		if copies[window] = len(stored); len(stored) == 0 {
+			answers = append(answers, &Answer{Window: window})
 		}
 		for _, reserve := range stored {
-			answer := Answer{Window: window}
-			if err := a.search(lane, reserve, asked, asks, &answer); err != nil {
-				return err
+			answer := &Answer{Window: window}
+			answers = append(answers, answer)
+			search, err := a.prepare(lane, reserve, asked, asks, answer)
+			if err != nil {
+				return errors.Join(err, searches.Wait())
 			}
-			// That an older span index has nothing goes without saying, if it is the window's only one.
-			if len(answer.Anchors) > 0 || answer.ModelHash == "" || answer.Lacking || !window.Before(r.From[r.Region]) || len(stored) > 1 {
-				reply.Answers = append(reply.Answers, answer)
-			}
+			searches.Go(search)
+		}
+	}
+	if err := searches.Wait(); err != nil {
+		return err
+	}
+	anchors := 0
+	for _, answer := range answers {
+		// That an older span index has nothing goes without saying, if it is the window's only one.
+		if len(answer.Anchors) > 0 || answer.ModelHash == "" || answer.Lacking || !answer.Window.Before(r.From[r.Region]) || copies[answer.Window] > 1 {
+			reply.Answers, anchors = append(reply.Answers, *answer), anchors+len(answer.Anchors)
 		}
 	}
 	body, err := reply.pack()
-	if err == nil {
-		slog.Debug("Searched reserves", "reserves", len(reply.Answers), "asks", len(asks), "took", time.Since(began), "reply_bytes", len(body))
-		_, err = lane.Call(routeReply, body)
+	if err != nil {
+		return err
+	}
+	searched := time.Now()
+	if _, err = lane.Call(routeReply, body); err == nil && anchors > 0 {
+		slog.Info("Answered asks for keys", "until", r.To[r.Region].UTC(), "asks", len(asks), "span_indexes", len(answers), "anchors", anchors, "reply_bytes", len(body),
+			"fetch_and_search", searched.Sub(began).Round(time.Millisecond), "reply", time.Since(searched).Round(time.Millisecond))
 	}
 	return err
 }
@@ -134,25 +155,28 @@ func (a *answerer) spanIndexesFor(ctx context.Context, r *Round) ([]spool.SpanIn
 	return a.spool.SpanIndexes(ctx)
 }
 
-// search fills in an answer, unless the span index turns out to be gone or useless.
-func (a *answerer) search(lane *Lane, stored spool.SpanIndex, names []askName, fetched map[askName]stitch.Ask, answer *Answer) error {
+// prepare opens a span index and fetches its asks. It returns the search, which fills in an answer unless the span index turns out to be gone or useless.
+func (a *answerer) prepare(lane *Lane, stored spool.SpanIndex, names []askName, fetched map[askName]stitch.Ask, answer *Answer) (search func() error, _ error) {
+	finish := func(err error) error {
+		if Useless(err) {
+			return nil
+		}
+		answer.ModelHash = stored.ModelHash
+		return err
+	}
 	spanIndex, err := a.spool.OpenSpanIndex(a.term, stored)
-	if err == nil {
-		for i := range names {
-			names[i].ByTrace = spanIndex.ByTrace()
-		}
-		asks, fetchErr := a.fetch(lane, names, fetched)
-		if fetchErr != nil {
-			return fetchErr
-		}
-		answer.Lacking, answer.LacksRoots = spanIndex.Lacking(), spanIndex.LacksRoots()
+	if err != nil {
+		return func() error { return nil }, finish(err)
+	}
+	for i := range names {
+		names[i].ByTrace = spanIndex.ByTrace()
+	}
+	asks, err := a.fetch(lane, names, fetched)
+	answer.Lacking, answer.LacksRoots = spanIndex.Lacking(), spanIndex.LacksRoots()
+	return func() (err error) {
 		background.Do(func() { answer.Anchors, err = spanIndex.Answer(asks...) })
-	}
-	if Useless(err) {
-		return nil
-	}
-	answer.ModelHash = stored.ModelHash
-	return err
+		return finish(err)
+	}, err
 }
 
 // Useless reports whether an error in reading a span index means that no later try can do better.

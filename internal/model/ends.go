@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
@@ -102,17 +103,28 @@ func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 	if err != nil {
 		return nil, err
 	}
-	var ends Ends
 	links := (&stitch.Links{Anchors: anchors}).ByPiece()
+	var wanted []int
 	for number, h := range c.Groups {
-		if own := links.Within(h.First, h.End); len(own.Anchors) > 0 {
-			g, err := m.Group(number)
-			if err != nil {
-				return nil, err
-			}
-			g.Links = own
-			ends.add(rows, &unpacked{Group: *g, first: h.First, windows: g.Windows(nil)}, rows.judge(g.Group))
+		if len(links.Within(h.First, h.End).Anchors) > 0 {
+			wanted = append(wanted, number)
 		}
+	}
+	runs := c.Runs(wanted)
+	found := make([]Ends, len(runs))
+	err = background.Each(len(runs), func(_, i int) error {
+		return m.Groups(runs[i], func(number int, g *Group) {
+			h := &c.Groups[number]
+			g.Links = links.Within(h.First, h.End)
+			found[i].add(rows, &unpacked{Group: *g, first: h.First, windows: g.Windows(nil)}, rows.judge(g.Group))
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	var ends Ends
+	for _, part := range found {
+		ends.Callers, ends.Callees = append(ends.Callers, part.Callers...), append(ends.Callees, part.Callees...)
 	}
 	ends.addFlat(anchors)
 	return append(ends.Callers, ends.Callees...), nil

@@ -184,11 +184,19 @@ func (m *Model) Group(g int) (*Group, error) {
 		return nil, err
 	}
 	b, err := m.storedGroup(c, g)
+	if err != nil {
+		return nil, err
+	}
+	return m.decodeGroup(g, b)
+}
+
+// decodeGroup reads a group from its bytes in the query index.
+func (m *Model) decodeGroup(g int, b []byte) (_ *Group, err error) {
 	places := codec.NewReader(b)
 	if !m.old {
 		b = places.Bytes()
 	}
-	if err == nil && m.bare < m.size {
+	if m.bare < m.size {
 		b, err = decompressor.DecodeAll(b, nil)
 	}
 	if err != nil {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -78,13 +79,19 @@ func (l *Ledger) join(ctx context.Context, r *Region, fence coord.Cond) (more bo
 	if !l.Cached().dueJoin(r) {
 		return false, nil
 	}
+	began := time.Now()
 	l.awaitRound(ctx, r)
 	defer l.takeTurn(ctx)()
+	waited := time.Since(began)
 	v, err := l.View(ctx)
 	if err != nil || !v.dueJoin(v.Region(r.Name)) {
 		return false, err
 	}
-	return true, l.joinRegion(ctx, v, v.Region(r.Name), fence)
+	err = l.joinRegion(ctx, v, v.Region(r.Name), fence)
+	if took := time.Since(began) - waited; err == nil && took >= time.Second {
+		slog.Info("Joined calls", "region", r.Name, "waited", waited.Round(time.Millisecond), "took", took.Round(time.Millisecond))
+	}
+	return true, err
 }
 
 // awaitRound waits up to a quarter of a window for the deliveries and answers that are about to come. A window's calls are not
