@@ -13,4 +13,4 @@ The source also has `j9_wall`, the engine for wall time on OpenJ9, which was mis
 
 **What is left.** `perf_events` in `total` may be cycles or cache misses, so it is still a profile of an unknown type. [L195](L195-unknown-profile-costs-others.md) says what its sender is told.
 
-**Tests.** Four rows of `TestSampleTypes` failed before. The scripts are `public/otlp_perf_events_dropped` and `intake/async_profiler_otlp_refused`.
+**Tests.** Four rows of `TestSampleTypes` came with the fix, but passed without it, as the test skipped a row whose profile was refused for unknown types. It no longer does, and those rows fail on the old code. The scripts are `public/otlp_perf_events_dropped` and `intake/async_profiler_otlp_refused`.

@@ -98,7 +98,7 @@ func TestSampleTypes(t *testing.T) {
 		"samples of the heap":          {oneSample(1, []int64{1}, "samples/count", "space/bytes"), nil},
 	} {
 		compact, err := Compact(marshal(c.p), Meta{Period: time.Millisecond})
-		if errors.Is(err, ErrNotCPU) != (c.want == nil) {
+		if errors.Is(err, ErrNotCPU) != (c.want == nil) || err != nil && c.want != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 		if err != nil {
