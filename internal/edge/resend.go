@@ -71,7 +71,7 @@ func (r resends) known(ctx context.Context, snap *position.Snapshot, b *record.B
 		vote(s.Partition, keys...)
 	}
 	for _, p := range b.SampleProfiles() {
-		var keys []dedup.Key
+		keys := shard.AliasKeys(p.Body)
 		for _, identity := range p.Identities() {
 			keys = append(keys, shard.ProfileKey(identity, p.End, p.Body))
 		}

@@ -26,19 +26,20 @@ var (
 
 // routeProfiles picks the partition of each profile that has two. It fails if it cannot yet tell where a first copy would be.
 func (r digests) routeProfiles(ctx context.Context, snap *position.Snapshot, s position.Schedule, profiles []record.Profile) error {
-	if !slices.ContainsFunc(profiles, func(p record.Profile) bool { return p.Unblanked != 0 }) {
+	if !slices.ContainsFunc(profiles, func(p record.Profile) bool { return p.Unblanked != 0 || isOfExecutable(p) }) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
 	read := r.reader(ctx)
-	return routeProfiles(profiles, snap, s, func(f *dedup.File, k dedup.Key) (bool, error) {
+	has := func(f *dedup.File, k dedup.Key) (bool, error) {
 		found, err := r.finder.Has(read, f, k)
 		if err != nil && !isLost(err) {
 			return false, errRouteAway
 		}
 		return found, nil
-	})
+	}
+	return cmp.Or(routeProfiles(profiles, snap, s, has), routeExecutables(profiles, snap, has))
 }
 
 // lookUp reports whether a stored file has a key.
@@ -54,7 +55,7 @@ func routeProfiles(profiles []record.Profile, snap *position.Snapshot, s positio
 		if p.Unblanked == 0 {
 			continue
 		}
-		route, found, err := committedRoute(p, snap, has, oldUntil)
+		route, found, err := committedRoute(p, []uint64{p.Route, p.Unblanked}, snap, has, oldUntil)
 		switch early := mayBeUnblanked(p, snap, s); {
 		case found:
 			profiles[i].Route = route
@@ -69,15 +70,14 @@ func routeProfiles(profiles []record.Profile, snap *position.Snapshot, s positio
 	return nil
 }
 
-// committedRoute returns a Route of the profile whose shard has a file with its fingerprint, if there is one.
+// committedRoute returns one of some routes whose shard has a file with the profile's fingerprint, if there is one.
 //
 // A profile that says no time, or a random clock, makes every file a candidate. So it asks only a few old ones, those nearest to
 // the profile's end first, and none after oldUntil. Otherwise a profile that is in no file would be refused at every try.
-func committedRoute(p record.Profile, snap *position.Snapshot, has lookUp, oldUntil time.Time) (route uint64, found bool, failure error) {
+func committedRoute(p record.Profile, routes []uint64, snap *position.Snapshot, has lookUp, oldUntil time.Time) (route uint64, found bool, failure error) {
 	keys, windows, askedOld := shard.EveryProfileKey(p), slices.Clone(snap.Fingerprints), 0
 	distance := func(w *position.Fingerprints) int64 { return max(w.Of()-p.End, p.End-w.Of()) }
 	slices.SortStableFunc(windows, func(a, b *position.Fingerprints) int { return cmp.Compare(distance(a), distance(b)) })
-	routes := []uint64{p.Route, p.Unblanked}
 	for _, window := range windows {
 		old := window.Old(snap.Last())
 		for _, p.Route = range routes {
@@ -125,8 +125,11 @@ func mayBeUnblanked(p record.Profile, snap *position.Snapshot, s position.Schedu
 // resumedSince reports whether the region has uncommitted data from before a stop that came after some time.
 // That may be the last that c298602d took, for which it made no log position.
 func resumedSince(snap *position.Snapshot, since int64) bool {
-	return slices.ContainsFunc(snap.Positions, func(c *position.Position) bool {
-		return c.Since > since && time.Duration(c.Time-c.Since) > 4*position.Every ||
-			slices.ContainsFunc(c.Ranges, func(r position.Range) bool { return r.Since > since })
-	})
+	return slices.ContainsFunc(snap.Positions, func(c *position.Position) bool { return resumes(c, since) })
+}
+
+// resumes reports whether a log position is the first after such a stop.
+func resumes(c *position.Position, since int64) bool {
+	return c.Since > since && time.Duration(c.Time-c.Since) > 4*position.Every ||
+		slices.ContainsFunc(c.Ranges, func(r position.Range) bool { return r.Since > since })
 }

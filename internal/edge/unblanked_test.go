@@ -143,3 +143,15 @@ func TestAProfileIsSoughtFirstInTheOldFilesOfItsOwnTime(t *testing.T) {
 		t.Errorf("it has the route %d: %v", profiles[0].Route, err)
 	}
 }
+
+// L1028: 0ab53f81 chose the partition by the name that was left after dropping.
+func TestAProfileOfAnExecutableGoesToThePartitionThatCountedIt(t *testing.T) {
+	p := record.Profile{Service: "unknown_service", Identity: 7, End: int64(4 * time.Minute)}
+	committed, has := committedAt(t, p, "receipt")
+	for identity, want := range map[uint64]int{7: p.Partition(), 8: record.Profile{Route: 1}.Partition()} {
+		profiles := []record.Profile{{Service: p.Service, Identity: identity, End: p.End, Route: 1}}
+		if err := routeExecutables(profiles, &position.Snapshot{Positions: lastPosition, Fingerprints: committed}, has); err != nil || profiles[0].Partition() != want {
+			t.Errorf("profile %d goes to partition %d, want %d: %v", identity, profiles[0].Partition(), want, err)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # L1027, L1000: an OTLP profile with an array in its resource counts twice if it is resent in another batch
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester of senders and profiles, on 0ab53f81.
 
@@ -29,4 +29,6 @@ The Collector's encoder, which `jsonProfiles` uses too, writes the strings insid
 
 **Runs.** `resent_profile_with_an_array`, also with `--collector`. It showed in 4 of 4 runs.
 
-**Tests.** `intake/otlp_profile_resent_in_other_batch` and `core/resent_profile_with_an_array` are expected to fail.
+**Fix.** The identity is a hash of decoded content, in which a text is the same in place or in the dictionary, at any depth. [The design](../profile-identity.md) has the options and the costs.
+
+**Tests.** `TestAnOTLPSampleCountsOnceHoweverItIsEncodedBatchedOrSplit` in `internal/edge/shard` fails on 0ab53f81 for all its 40 seeds. The scripts are `intake/otlp_profile_resent_in_other_batch` and `core/resent_profile_with_an_array`.

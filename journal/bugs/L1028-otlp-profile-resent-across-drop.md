@@ -1,6 +1,6 @@
 # L1028, L1001: an OTLP profile without a service counts twice if it is resent after its executable's keys were dropped
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester of senders and profiles, on 0ab53f81.
 
@@ -28,4 +28,6 @@
 
 **Runs.** `resent_profile_after_a_dropped_executable`. It showed in 3 of 3 runs.
 
-**Tests.** `intake/otlp_profile_resent_across_drop` and `core/resent_profile_after_a_dropped_executable` are expected to fail.
+**Fix.** The partition goes by the executable, whether or not its keys are dropped. Around the upgrade from 0ab53f81, intake looks for the first copy in both partitions, as for L87. [The design](../profile-identity.md) has the options and the costs.
+
+**Tests.** `TestAnOTLPSampleCountsOnceHoweverItIsEncodedBatchedOrSplit` in `internal/edge/shard` fails on 0ab53f81 for all its 40 seeds. The scripts are `intake/otlp_profile_resent_across_drop`, `core/resent_profile_after_a_dropped_executable` and `restore/resent_otlp_profile_across_upgrade`.

@@ -1,6 +1,6 @@
 # L1029: an OTLP profile whose dictionary lists a stack twice counts twice if a Collector merges one of its tries
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester of senders and profiles, on 0ab53f81.
 
@@ -14,4 +14,6 @@
 
 **Runs.** `otlp_profile_with_repeated_stacks`: 2 of 2 runs, and once with the real profile.
 
-**Tests.** `intake/otlp_profile_with_repeated_stacks` is expected to fail.
+**Fix.** The identity adds up each sample's value times a hash of its decoded stack, attributes and link, so it is the same whether or not equal samples were merged. [The design](../profile-identity.md) has the options and the costs.
+
+**Tests.** `TestAnOTLPSampleCountsOnceHoweverItIsEncodedBatchedOrSplit` in `internal/edge/shard` fails on 0ab53f81 for all its 40 seeds. The script is `intake/otlp_profile_with_repeated_stacks`.

@@ -1,6 +1,6 @@
 # L1111: successive dumps of one flight recording count their common chunks again
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester who built inputs from public reports, on 0ab53f81.
 
@@ -16,4 +16,6 @@
 
 **The kind.** A format's unit of data is smaller than its file, and files overlap.
 
-**Tests.** `public/jfr_dumps_count_twice` is expected to fail.
+**Fix.** Each chunk is stored as a profile of its own, and is known by its bytes and the sender's labels. [The design](../profile-identity.md) has the options and the costs.
+
+**Tests.** `TestAChunkCountsOnceInRecordingsThatOverlap` in `internal/edge/shard` fails on 0ab53f81. The script is `public/jfr_dumps_count_twice`.

@@ -1,6 +1,6 @@
 # W230+: a Go CPU profile counts twice if a Collector splits its OTLP request
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **Found by** a model-run tester who tried suspected losses on real processes, on 0ab53f81.
 
@@ -18,4 +18,6 @@ The two halves have the same resource, start, duration and period, so the region
 
 **Also seen.** With the shipped limit, a Go profile of over 480 stacks is not parted. But the Collector logs `Failed to split request` for it, with `dropping items: 0`. The count was exact.
 
-**Tests.** `leads/collector_parts_sample_types` is expected to fail.
+**Fix.** A profile of only counts or only time leaves a fingerprint that the other half looks for, and each half knows the whole. If the counts are read first, the time is theirs times the period, which for Go is exact. [The design](../profile-identity.md) has the options and the costs.
+
+**Tests.** `TestAnOTLPSampleCountsOnceHoweverItIsEncodedBatchedOrSplit` in `internal/edge/shard` fails on 0ab53f81 for all its 40 seeds. The script is `leads/collector_parts_sample_types`.

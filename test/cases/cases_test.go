@@ -82,7 +82,7 @@ func (r row) run(t *testing.T, env []string) (failed bool, output string) {
 	if needsRelease.MatchString(source) {
 		env = append(env, "TRACEFOLD_732BADBD="+testenv.BuildRelease(t, root, "732badbd"))
 	}
-	for _, release := range []string{"2416ff7", "c298602d"} {
+	for _, release := range []string{"2416ff7", "c298602d", "0ab53f81"} {
 		if variable := "TRACEFOLD_" + strings.ToUpper(release); strings.Contains(source, variable) {
 			env = append(env, variable+"="+testenv.BuildRelease(t, root, release))
 		}

@@ -121,6 +121,7 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	if u.from, err = parseTime(query, "from"); err == nil {
 		u.until, err = parseTime(query, "until")
 	}
+	u.sender = xxh3.HashStringSeed(name, hashLabels(labels))
 	u.scopes = scopes(labels, cut, func(labels map[string]string, blank blanker) uint64 {
 		return xxh3.HashStringSeed(fmt.Sprintln(blank("service_name", name), u.from, u.until), hashLabels(withService(labels, blank)))
 	})

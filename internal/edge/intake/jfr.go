@@ -12,7 +12,12 @@ func jfrCompactor(labels []byte) compactor {
 		if err != nil {
 			return stacks.Compacted{}, err
 		}
-		meta.Units, meta.SampleTypes = "", nil // the recording says what each sample measures
-		return stacks.Compact(pprof, meta)
+		return compactConverted(pprof, meta)
 	}
+}
+
+// compactConverted reads the pprof that a recording became.
+func compactConverted(pprof []byte, meta stacks.Meta) (stacks.Compacted, error) {
+	meta.Units, meta.SampleTypes = "", nil // the recording says what each sample measures
+	return stacks.Compact(pprof, meta)
 }

@@ -8,10 +8,12 @@ import (
 	"strings"
 
 	"github.com/go-faster/jx"
+	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pprofile"
 
 	"tracefold/internal/edge/intake/topprof"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 	"tracefold/internal/span/redact"
 )
@@ -32,7 +34,7 @@ func protobufProfiles(c *call, body []byte) (*record.Batch, error) {
 	}
 	err := topprof.OTLP(body, reserve, func(p topprof.Profile) error {
 		labels := blanked(map[string]string{"service.name": serviceOf(p.Resource, c.dropKeys), "service.version": p.Resource["service.version"]}, redact.Value)
-		if err := g.add(upload{data: p.Pprof, compact: stacks.Compact, meta: stacks.Meta{Labels: labels}, formerLabels: labels, scopes: []uint64{p.Digest}, id: p.ID}); err != nil {
+		if err := g.add(upload{data: p.Pprof, compact: stacks.Compact, meta: stacks.Meta{Labels: labels}, formerLabels: labels, scopes: []uint64{p.FormerDigest}, id: p.ID, otlp: &p}); err != nil {
 			return elementError{err}
 		}
 		return nil
@@ -45,13 +47,23 @@ func protobufProfiles(c *call, body []byte) (*record.Batch, error) {
 	return g.batch()
 }
 
+// routeOf returns the record.Profile.Route of a profile that may be named after its executable, or else 0.
+// It goes by the name that no setting has changed, so that a resend meets the shard that has counted the first copy.
+func routeOf(resource map[string]string) uint64 {
+	name := serviceOf(resource, nil)
+	if name == serviceOf(resource, stacks.ExecutableKeys) {
+		return 0
+	}
+	return xxh3.HashString(span.Shorten(redact.Value("service.name", name), span.MaxKeyBytes))
+}
+
 // serviceOf names a profile's service. The eBPF profiler samples every process of a host, and most have no service.name.
 // Those are named after their executable, as OpenTelemetry's conventions have it, so that nginx and postgres stay apart.
 func serviceOf(resource map[string]string, dropped []string) string {
 	if name := resource["service.name"]; name != "" && name != stacks.UnknownService {
 		return name
 	}
-	for _, key := range []string{"process.executable.name", "process.executable.path"} {
+	for _, key := range stacks.ExecutableKeys {
 		if file := resource[key]; file != "" && !slices.Contains(dropped, key) {
 			return stacks.UnknownService + ":" + file[strings.LastIndexAny(file, `/\`)+1:]
 		}

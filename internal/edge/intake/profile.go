@@ -35,8 +35,12 @@ type compactor func([]byte, stacks.Meta) (stacks.Compacted, error)
 type gathered struct {
 	*call
 	profiles []record.Profile
+	uploads  int // that those came from
 	size     int // decompressed
 	spent    stacks.Spent
+	// former is the request's digest in release 0ab53f81, which differs if parted is set.
+	former record.Digest
+	parted bool
 }
 
 // batch returns what there is to store. Collectors put many senders' profiles into one request, and never send
@@ -46,7 +50,11 @@ func (g *gathered) batch() (*record.Batch, error) {
 		return nil, unreadable(g.passed.why)
 	}
 	ignoredProfiles.Add(float64(g.passed.profiles))
-	return record.ProfileBatch(g.profiles...), nil
+	b := record.ProfileBatch(g.profiles...)
+	if g.parted {
+		b.SetFormerDigest(g.former)
+	}
+	return b, nil
 }
 
 // upload is one profile as it was sent.
@@ -59,7 +67,9 @@ type upload struct {
 	sentService  string // before any blanking
 	// scopes has a hash of the labels, and of the times that came with the profile; and then any others that earlier releases made of them.
 	scopes []uint64
-	id     []byte // the push id, if there is one
+	sender uint64           // a hash of the labels alone
+	id     []byte           // the push id, if there is one
+	otlp   *topprof.Profile // if it came as one
 	// other is set if the sender says that it is of neither CPU nor wall time.
 	other bool
 	// until and from are the times that came with the profile, or 0.
@@ -74,7 +84,7 @@ type upload struct {
 // If it has a push id and nothing says when it was, its end is 0, so that a resend has the same end.
 func (g *gathered) add(u upload) error {
 	switch {
-	case len(g.profiles)+g.passed.profiles == MaxPushedProfiles:
+	case g.uploads+g.passed.profiles == MaxPushedProfiles:
 		return tooLarge.errorf("the request has over %d profiles", MaxPushedProfiles)
 	case u.other:
 		return g.ignore()
@@ -102,7 +112,7 @@ func (g *gathered) add(u upload) error {
 				return err
 			}
 		}
-		u.compact = jfrCompactor(u.jfrLabels)
+		u.isJFR, u.compact = true, jfrCompactor(u.jfrLabels)
 	}
 	u.meta.Spent, g.spent.Stopped = &g.spent, g.turn.abandoned
 	meta := u.meta.Without(g.dropKeys)
@@ -129,11 +139,32 @@ func (g *gathered) add(u upload) error {
 	for _, scope := range u.scopes[1:] {
 		p.Former = append(p.Former, xxh3.HashSeed(data, scope))
 	}
+	g.uploads++
+	g.former.AddProfile(p)
+	if u.data = whole; u.otlp == nil {
+		g.addFormer(&p, c, u)
+	}
+	parts := []record.Profile{p}
+	if u.otlp != nil {
+		p.Route = routeOf(u.otlp.Resource)
+		parts, err = otlpParts(p, c, u.otlp)
+	} else if u.isJFR {
+		parts, err = jfrParts(p, c, u, meta)
+	}
+	if err != nil {
+		return cmp.Or(g.turn.abandoned(), unreadable(err))
+	}
+	g.profiles, g.parted = append(g.profiles, parts...), g.parted || u.otlp != nil || u.isJFR
+	return nil
+}
+
+// addFormer gives a profile the bodies and routes that it had in releases up to 1672ed94.
+func (g *gathered) addFormer(p *record.Profile, c stacks.Compacted, u upload) {
 	formerly := func() (stacks.Compacted, error) {
 		u.meta.Spent = nil // the same work has just been within the limits
-		return u.compact(whole, u.meta.Without(append(slices.Clip(g.dropKeys), stacks.OperationLabel)))
+		return u.compact(u.data, u.meta.Without(append(slices.Clip(g.dropKeys), stacks.OperationLabel)))
 	}
-	if c.HasOperations && time.Since(time.Unix(0, end)) > freshProfile {
+	if c.HasOperations && time.Since(time.Unix(0, p.End)) > freshProfile && !u.isJFR {
 		if was, err := formerly(); err == nil {
 			p.WithoutOperations = was.BodyAsSent()
 		}
@@ -144,11 +175,9 @@ func (g *gathered) add(u upload) error {
 			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.BodyAsSent()}
 		}
 	}
-	if sent := span.Shorten(u.sentService, span.MaxKeyBytes); sent != "" && sent != cmp.Or(p.Was, &p).Service {
+	if sent := span.Shorten(u.sentService, span.MaxKeyBytes); sent != "" && sent != cmp.Or(p.Was, p).Service {
 		p.Unblanked = xxh3.HashString(sent)
 	}
-	g.profiles = append(g.profiles, p)
-	return nil
 }
 
 // unreadable is the refusal of a profile that its reader has failed on.

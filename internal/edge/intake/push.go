@@ -141,7 +141,7 @@ func (g *gathered) addSeries(series []byte) error {
 	u.meta.Type = u.meta.Labels["__name__"]
 	u.formerLabels, u.sentService = blanked(labels, former.Value), cmp.Or(labels["service_name"], labels["service.name"])
 	u.scopes = scopes(labels, labels, func(labels map[string]string, blank blanker) uint64 { return hashLabels(blanked(labels, blank)) })
-	u.other = slices.Contains(stacks.OtherTypes, u.meta.Type)
+	u.sender, u.other = u.scopes[0], slices.Contains(stacks.OtherTypes, u.meta.Type)
 	return eachField(series, 2, func(sample []byte) (err error) {
 		if u.data, u.id, err = twoFields(sample); err != nil {
 			return err

@@ -37,7 +37,8 @@ type Fingerprints struct {
 	// Original is the window, if the record was taken over from another history. Window is then only its place.
 	Original int64 `json:"original,omitempty"`
 
-	undated bool // the record is of version 1, which had neither Newest nor BadClocks
+	undated     bool // the record is of version 1, which had neither Newest nor BadClocks
+	unversioned bool // see Snapshot.FollowsUnversioned
 }
 
 // FingerprintFile is one assignment's file.

@@ -39,7 +39,7 @@ func (c *Position) decode(value []byte) error {
 		*Position
 		Down time.Duration `json:"down"`
 	}{Position: c}
-	c.unblanked, c.firstBlanked = codec.VersionOf(value) <= 3, codec.VersionOf(value) == 4
+	c.unblanked, c.firstBlanked, c.unversioned = codec.VersionOf(value) <= 3, codec.VersionOf(value) == 4, codec.VersionOf(value) <= lastUnversioned
 	if err := format.UnwrapJSON(value, &record); err != nil || codec.VersionOf(value) > 1 {
 		return err
 	}
@@ -65,9 +65,20 @@ func (s *Snapshot) HasFirstBlanked() bool {
 	return slices.ContainsFunc(s.Positions, func(c *Position) bool { return c.firstBlanked })
 }
 
+// lastUnversioned is the version of the records of 0ab53f81, the last release without a group version.
+const lastUnversioned = 6
+
+// Unversioned reports whether a release up to 0ab53f81 made c.
+func (c *Position) Unversioned() bool { return c.unversioned }
+
+// FollowsUnversioned reports whether a release up to 0ab53f81 ran the region within the duplicate horizon.
+func (s *Snapshot) FollowsUnversioned() bool {
+	return slices.ContainsFunc(s.Positions, (*Position).Unversioned) || slices.ContainsFunc(s.Recent(), func(f *Fingerprints) bool { return f.unversioned })
+}
+
 func (f *Fingerprints) decode(value []byte) error {
 	err := format.UnwrapJSON(value, f)
-	f.Newest, f.undated = max(f.Newest, f.Window), codec.VersionOf(value) == 1
+	f.Newest, f.undated, f.unversioned = max(f.Newest, f.Window), codec.VersionOf(value) == 1, codec.VersionOf(value) <= lastUnversioned
 	return err
 }
 

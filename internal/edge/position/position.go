@@ -76,6 +76,7 @@ type Position struct {
 
 	unblanked    bool // see Snapshot.UnblankedUntil
 	firstBlanked bool // see Snapshot.HasFirstBlanked
+	unversioned  bool // see Snapshot.FollowsUnversioned
 }
 
 // Overload is what a region does about more data than it can keep whole. Package pace sets it. Releases up to 0ab53f81 have none.

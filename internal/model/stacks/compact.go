@@ -2,7 +2,6 @@ package stacks
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -35,6 +34,9 @@ var (
 
 // UnknownService is the service of a profile whose labels name none.
 const UnknownService = "unknown_service"
+
+// ExecutableKeys are the attributes that name the service of an OTLP profile that has none. The first that is kept counts.
+var ExecutableKeys = []string{"process.executable.name", "process.executable.path"}
 
 // DefaultPeriod is the time of a sample if neither the profile nor its sender says.
 const DefaultPeriod = 10 * time.Millisecond
@@ -96,6 +98,14 @@ type Compacted struct {
 	End     int64 // in Unix nanoseconds, by the profile's own fields; 0 if it has no time
 
 	HasOperations bool
+	Columns       []Columns // of a pprof, for each type of time that it has
+}
+
+// Columns says which of a pprof's sample types gave one type of time, by their places.
+// Count is -1 if the counts were made from the time, and is Time if the time was made from the counts.
+type Columns struct {
+	Type        string
+	Count, Time int
 }
 
 // BodyAsSent returns what the digest of a request covers.
@@ -104,44 +114,6 @@ func (c Compacted) BodyAsSent() []byte {
 		return c.AsSent
 	}
 	return c.Body
-}
-
-// A body that has only totals, or has lost credentials, no longer gives its own Content. It is of version 4, which has
-// the Content after the service. Any other stays as it was, since the digests of requests cover it.
-var (
-	bodyFormat  = codec.Format{Name: "profile record", Magic: "TFpr", Version: 4, Oldest: 1}
-	wholeFormat = codec.Format{Name: bodyFormat.Name, Magic: bodyFormat.Magic, Version: 3}
-)
-
-// HasOnlyTotals reports whether a Compacted's Body was made with Meta.TotalsOnly.
-func HasOnlyTotals(body []byte) bool {
-	b, err := bodyFormat.Unwrap(body)
-	if err != nil || codec.VersionOf(body) != bodyFormat.Version {
-		return false
-	}
-	r := codec.NewReader(b)
-	r.Bytes()
-	r.Uint64()
-	return r.Byte() == 1
-}
-
-// appendContent appends what version 4 has after the service.
-func appendContent(head []byte, sum uint64, totalsOnly bool) []byte {
-	if head = binary.LittleEndian.AppendUint64(head, sum); totalsOnly {
-		return append(head, 1)
-	}
-	return append(head, 0)
-}
-
-// withContent returns a body of version 3 as one of version 4.
-func withContent(body []byte, c Content) ([]byte, error) {
-	b, err := bodyFormat.Unwrap(body)
-	if err != nil {
-		return nil, err
-	}
-	r := codec.NewReader(b)
-	head := appendContent(codec.AppendBytes(nil, r.Bytes()), c.sum, false)
-	return bodyFormat.Join(head, b[len(b)-r.Len():]), r.Err()
 }
 
 // record writes Compacteds, and reuses its memory.
@@ -179,68 +151,12 @@ func (r *record) add(typ string, part Part, b *builder) {
 }
 
 func (r *record) finish(end int64) Compacted {
-	format, head := wholeFormat, codec.AppendBytes(r.draft[:0], r.service)
-	var asSent []byte
+	r.draft = codec.AppendBytes(r.draft[:0], r.service)
 	if r.totalsOnly {
-		asSent = wholeFormat.Join(head, r.whole)
-		format, head = bodyFormat, appendContent(head, r.content, true)
+		body := bodyHead{service: []byte(r.service), content: r.content, totalsOnly: true}.join(r.body)
+		return Compacted{Body: body, AsSent: wholeFormat.Join(r.draft, r.whole), Service: r.service, End: end}
 	}
-	r.draft = head
-	return Compacted{Body: format.Join(head, r.body), AsSent: asSent, Service: r.service, End: end}
-}
-
-// ServiceOf returns the service of a Compacted's Body.
-func ServiceOf(body []byte) (string, error) {
-	b, err := bodyFormat.Unwrap(body)
-	if err != nil {
-		return "", err
-	}
-	r := codec.NewReader(b)
-	return r.Text(), r.Err()
-}
-
-// SamplesOf returns the number of samples in a Compacted's Body. If it succeeds, so does Table.Add.
-func SamplesOf(body []byte) (samples uint64, _ error) {
-	r, err := entriesOf(body)
-	if err != nil {
-		return 0, err
-	}
-	for r.Len() > 0 && r.Err() == nil {
-		_, _, draft := readEntry(r)
-		s, err := totalsOf(draft)
-		if err != nil {
-			return 0, err
-		}
-		samples += s.Samples
-	}
-	return samples, r.Err()
-}
-
-// entriesOf opens a Compacted's Body. Version 1 has packed series in place of drafts.
-func entriesOf(body []byte) (*codec.Reader, error) {
-	b, err := bodyFormat.Unwrap(body)
-	if err != nil {
-		return nil, err
-	}
-	r := codec.NewReader(b)
-	if r.Bytes(); codec.VersionOf(body) == bodyFormat.Version {
-		r.Uint64()
-		r.Byte()
-	}
-	if codec.VersionOf(body) > 1 {
-		return r, r.Err()
-	}
-	var entries []byte
-	for r.Len() > 0 && r.Err() == nil {
-		key, nanos, packed := readEntry(r)
-		s, err := unpack(key, packed)
-		if err != nil {
-			return nil, err
-		}
-		draft, _ := appendDraftOf(nil, s)
-		entries = appendEntry(entries, key, nanos, draft)
-	}
-	return codec.NewReader(entries), r.Err()
+	return Compacted{Body: wholeFormat.Join(r.draft, r.body), Service: r.service, End: end}
 }
 
 // product is a times b, or more than MaxTime if that is.

@@ -27,16 +27,12 @@ type Content struct {
 
 // ContentOf reads a Compacted's Body.
 func ContentOf(body []byte) Content {
-	r, err := entriesOf(body)
+	h, entries, err := openBody(body)
 	if err != nil || codec.VersionOf(body) == 1 {
 		return Content{}
 	}
-	c := Content{known: true}
+	c, r := Content{h.content, true}, codec.NewReader(entries)
 	if codec.VersionOf(body) == bodyFormat.Version {
-		whole, _ := bodyFormat.Unwrap(body) // as entriesOf has done
-		r = codec.NewReader(whole)
-		r.Bytes()
-		c.sum = r.Uint64()
 		return c
 	}
 	for r.Len() > 0 && r.Err() == nil {
@@ -45,6 +41,9 @@ func ContentOf(body []byte) Content {
 	}
 	return c
 }
+
+// Plus returns the Content of a profile that has the samples of two, unless it is so large that it is pruned.
+func (c Content) Plus(other Content) Content { return Content{c.sum + other.sum, other.known} }
 
 // Fingerprint returns that of the body which c is of.
 func (c Content) Fingerprint(identity uint64, end int64) uint64 {

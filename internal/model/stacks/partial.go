@@ -32,8 +32,9 @@ const smallDrafts = smallRegion * 3 / 2
 
 // isLight reports whether no level keeps more of a series than level 0 does of a light one.
 // All of a service's profiles come to one table, so one that is light here is lighter in the region.
+// The exception is UnknownService, whose profiles go by their executables if the ExecutableKeys are dropped.
 func (t *Table) isLight(s *service, key Key) bool {
-	return t.all.bytes > smallDrafts && !s.weight.isHeavy(key, t.all)
+	return t.all.bytes > smallDrafts && !s.scattered && !s.weight.isHeavy(key, t.all)
 }
 
 func (t *Table) allLight(s *service) bool {

@@ -32,9 +32,11 @@ func readPprof(pprof []byte, meta Meta, b *blanker) (Compacted, error) {
 	p.readPatterns()
 	p.readFunctions()
 	p.readLocations()
-	for t := range typeNames {
+	var read []Columns
+	for t, name := range typeNames {
 		if c.scale[t] > 0 && p.err == nil {
 			p.readSamples(&c, t)
+			read = append(read, Columns{name, c.count[t], c.time[t]})
 		}
 	}
 	if p.err != nil {
@@ -45,7 +47,7 @@ func readPprof(pprof []byte, meta Meta, b *blanker) (Compacted, error) {
 		end = max(start+max(int64(p.numbers[fieldDuration]), 0), start)
 	}
 	compacted := p.record.finish(end)
-	compacted.HasOperations = len(p.operationNames) > 0
+	compacted.HasOperations, compacted.Columns = len(p.operationNames) > 0, read
 	return compacted, nil
 }
 

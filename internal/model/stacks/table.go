@@ -37,7 +37,8 @@ type service struct {
 	versions     map[Key]int   // how many accumulators each key without a version has
 	totals       map[Key]total // by window and type
 	weight       Weight
-	largest      int // of the drafts that it was given
+	largest      int  // of the drafts that it was given
+	scattered    bool // other shards may have profiles of it too
 	// finished is kept until the service changes. If it came by Merge, there are no accumulators.
 	finished *finished
 }
@@ -154,7 +155,7 @@ func (t *Table) isDue(p *accumulator) bool {
 // service returns a service, making it if need be.
 func (t *Table) service(name string) *service {
 	if t.services[name] == nil {
-		t.services[name] = &service{accumulators: map[Key]*accumulator{}, versions: map[Key]int{}, totals: map[Key]total{}}
+		t.services[name] = &service{accumulators: map[Key]*accumulator{}, versions: map[Key]int{}, totals: map[Key]total{}, scattered: name == UnknownService}
 	}
 	return t.services[name]
 }

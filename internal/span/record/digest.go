@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -71,21 +70,29 @@ func (b *Batch) digestSpans() {
 // digestProfiles also sets the digests that they had in earlier releases. In c298602d, the identity was the last of each.
 func (b *Batch) digestProfiles(profiles []Profile) {
 	for _, p := range profiles {
-		add := func(d *Digest, as *Profile, identity uint64) {
-			body := xxh3.Hash128(as.Body).Bytes()
-			d.add(xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], identity), uint64(p.End)), as.Service...)), p.End)
-		}
-		if p.AsSent != nil {
-			p.Body = p.AsSent
-		}
-		add(&b.digest, &p, p.Identity)
+		b.digest.AddProfile(p)
 		if p.WithoutOperations != nil {
-			p.Body = p.WithoutOperations
+			p.AsSent = p.WithoutOperations
 		}
-		add(&b.formerDigests[0], cmp.Or(p.Was, &p), p.Identities()[len(p.Former)])
-		add(&b.formerDigests[1], &p, p.Identity)
+		b.formerDigests[1].AddProfile(p)
+		if p.Identity = p.Identities()[len(p.Former)]; p.Was != nil {
+			p.Service, p.AsSent = p.Was.Service, p.Was.Body
+		}
+		b.formerDigests[0].AddProfile(p)
 	}
 }
+
+// AddProfile adds one of a request's profiles.
+func (d *Digest) AddProfile(p Profile) {
+	if p.AsSent != nil {
+		p.Body = p.AsSent
+	}
+	body := xxh3.Hash128(p.Body).Bytes()
+	d.add(xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], p.Identity), uint64(p.End)), p.Service...)), p.End)
+}
+
+// SetFormerDigest gives a batch of OTLP profiles or JFR recordings the digest that it had in 0ab53f81. No earlier release took those.
+func (b *Batch) SetFormerDigest(d Digest) { b.formerDigests = [2]Digest{d} }
 
 // appendItem writes d like a profile that has no body.
 func (d Digest) appendItem(dst []byte) []byte {

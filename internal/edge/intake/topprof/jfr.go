@@ -22,18 +22,9 @@ func IsJFR(data []byte) bool { return bytes.HasPrefix(data, []byte(jfrMagic)) }
 // agent sends beside it, or nil. period is the time of a sample if the recording does not say, or 0 for the default.
 // A recording without such samples gives stacks.ErrNotCPU.
 func JFR(data, labels []byte, period time.Duration) ([]byte, error) {
-	r := &recording{writer: newWriter(new(failure), nil), period: cmp.Or(period, stacks.DefaultPeriod)}
-	r.readLabels(labels)
-	var start, end uint64
+	r := newRecording(labels, period)
 	for first := true; (first || len(data) > 0) && r.err == nil; first = false {
-		c := r.cutChunk(data)
-		if r.err != nil {
-			break
-		}
-		began := binary.BigEndian.Uint64(data[32:])
-		start, end = min(cmp.Or(start, began), began), max(end, began+binary.BigEndian.Uint64(data[40:]))
-		r.readChunk(c)
-		data = data[len(c.data):]
+		data = data[len(r.readNext(data)):]
 	}
 	switch {
 	case r.err != nil:
@@ -43,8 +34,58 @@ func JFR(data, labels []byte, period time.Duration) ([]byte, error) {
 	case len(r.samples) == 0:
 		return nil, stacks.ErrNotCPU
 	}
+	return r.finish(), r.err
+}
+
+// JFRChunks is JFR for each chunk by itself. It calls fn with the chunk and its pprof, which is nil if it has no samples of time, until fn fails.
+func JFRChunks(data, labels []byte, period time.Duration, fn func(chunk, pprof []byte) error) error {
+	r := newRecording(labels, period)
+	for room := 2 * MaxBytes; len(data) > 0 && r.err == nil; {
+		chunk := r.readNext(data)
+		var pprof []byte
+		if len(r.samples) > 0 {
+			pprof = r.finish()
+		}
+		if room -= len(pprof); room < 0 { // each may repeat the labels
+			r.fail(errTooLarge)
+		}
+		if r.err == nil {
+			r.fail(fn(chunk, pprof))
+		}
+		data, r.writer, r.read = data[len(chunk):], newWriter(r.failure, r.buf), read{}
+	}
+	return r.err
+}
+
+// CountChunks returns the number of chunks in a recording that JFR has taken.
+func CountChunks(data []byte) (n int) {
+	for r := newRecording(nil, 0); len(data) > 0 && r.err == nil; n++ {
+		data = data[len(r.cutChunk(data).data):]
+	}
+	return n
+}
+
+func newRecording(labels []byte, period time.Duration) *recording {
+	r := &recording{writer: newWriter(new(failure), nil), period: cmp.Or(period, stacks.DefaultPeriod)}
+	r.readLabels(labels)
+	return r
+}
+
+// readNext reads the chunk at the start of data, and returns it.
+func (r *recording) readNext(data []byte) []byte {
+	c := r.cutChunk(data)
+	if r.err == nil {
+		began := binary.BigEndian.Uint64(data[32:])
+		r.start, r.end = min(cmp.Or(r.start, began), began), max(r.end, began+binary.BigEndian.Uint64(data[40:]))
+		r.readChunk(c)
+	}
+	return c.data
+}
+
+// finish returns the pprof of what has been read.
+func (r *recording) finish() []byte {
 	r.writeSamples()
-	return appendNumbers(r.buf, pprofTime, start, end-start), r.err
+	return appendNumbers(r.buf, pprofTime, r.start, r.end-r.start)
 }
 
 // The types of time.
@@ -61,10 +102,16 @@ type recording struct {
 	labelTexts map[uint64][]byte
 	contexts   map[uint64]uint64 // the text of each one's operation
 
-	samples []jfrSample
-	frames  int
-	has     [2]bool // by type of time
-	unread  string  // a class of samples that was passed over
+	read
+}
+
+// read is what some chunks have.
+type read struct {
+	start, end uint64
+	samples    []jfrSample
+	frames     int
+	has        [2]bool // by type of time
+	unread     string  // a class of samples that was passed over
 }
 
 // settings is how the profiler was set up. It holds until a chunk says otherwise.

@@ -13,9 +13,11 @@ type Profile struct {
 	Pprof    []byte
 	Resource map[string]string // those of its attributes that are in resourceKeys
 	ID       []byte            // nil if it has none
-	// Digest covers what may tell two profiles apart and is not in the pprof: the resource, the scope,
-	// attributes, links and timestamps. It stays the same if a Collector orders the dictionary anew.
-	Digest uint64
+	// Measurement is a hash of what its sample types share: the resource, the scope, the times, the period and the attributes.
+	Measurement uint64
+	Columns     []Column // one for each of the pprof's sample types
+	// FormerDigest is what release 0ab53f81 hashed beside the pprof or the id. It can depend on the rest of the request.
+	FormerDigest uint64
 }
 
 // The tables of OTLP's ProfilesDictionary, by their fields.
@@ -64,14 +66,19 @@ func OTLP(request []byte, reserve func(bytes int) error, fn func(Profile) error)
 	for resource := range o.messages(request, 1) {
 		p := o.resource(resource)
 		for scope := range o.messages(resource, 2) {
-			p := p
+			p, ofScope := p, uint64(0)
 			for about := range o.messages(scope, 1) {
 				f := o.firstFields(about)
-				p.Digest = xxh3.HashSeed(f[2].bytes, xxh3.HashSeed(f[1].bytes, p.Digest))
+				p.FormerDigest = xxh3.HashSeed(f[2].bytes, xxh3.HashSeed(f[1].bytes, p.FormerDigest))
+				if len(f[1].bytes)+len(f[2].bytes) > 0 { // an empty scope may be left out
+					ofScope += Hash(xxh3.Hash(f[1].bytes), xxh3.Hash(f[2].bytes), 0)
+				}
 				for pair := range o.messages(about, 3) {
-					p.Digest += o.keyValue(pair).hash
+					a := o.attributeOf(o.pair(pair))
+					p.FormerDigest, ofScope = p.FormerDigest+a.former, ofScope+a.hash
 				}
 			}
+			p.Measurement = Hash(p.Measurement, ofScope)
 			for columns := range o.measurements(scope) {
 				if p := o.convert(columns, p); o.err == nil {
 					o.fail(fn(p))
@@ -85,8 +92,9 @@ func OTLP(request []byte, reserve func(bytes int) error, fn func(Profile) error)
 type otlp struct {
 	protobuf
 	tables     [otlpStacks + 1][][]byte
-	attributes map[uint64]attribute // as far as they have been read
-	used       int                  // see maxDictionaryUse
+	attributes map[uint64]attribute     // as far as they have been read
+	contents   [otlpStacks + 1][]uint64 // by table and index, likewise
+	used       int                      // see maxDictionaryUse
 
 	// Of the profile that is being converted.
 	w          *writer
@@ -150,11 +158,12 @@ func (o *otlp) write(table int, entry []byte) uint64 {
 
 type attribute struct {
 	key, text []byte // text is nil for a value of another type
-	hash      uint64
+	// hash is of the key and the value. former is its part in a FormerDigest.
+	hash, former uint64
 }
 
 func (o *otlp) attributeOf(key, value []byte) attribute {
-	a := attribute{key: key}
+	a := attribute{key: key, hash: Hash(xxh3.Hash(key), o.hashValue(value, 0))}
 	for f := range o.fields(value) {
 		switch f.id {
 		case 1:
@@ -165,17 +174,17 @@ func (o *otlp) attributeOf(key, value []byte) attribute {
 			value = a.text
 		}
 	}
-	a.hash = xxh3.HashSeed(value, xxh3.Hash(key))
+	a.former = xxh3.HashSeed(value, xxh3.Hash(key))
 	return a
 }
 
-// keyValue reads an attribute of a resource or a scope.
-func (o *otlp) keyValue(message []byte) attribute {
+// pair reads a KeyValue.
+func (o *otlp) pair(message []byte) (key, value []byte) {
 	f := o.firstFields(message)
 	if f[3].number != 0 {
 		f[1].bytes = o.entry(otlpStrings, f[3].number)
 	}
-	return o.attributeOf(f[1].bytes, f[2].bytes)
+	return f[1].bytes, f[2].bytes
 }
 
 // attribute reads one of the dictionary's.
@@ -193,8 +202,8 @@ func (o *otlp) resource(resourceProfiles []byte) (p Profile) {
 	p.Resource = map[string]string{}
 	for resource := range o.messages(resourceProfiles, 1) {
 		for pair := range o.messages(resource, 1) {
-			a := o.keyValue(pair)
-			if p.Digest += a.hash; resourceKeys[string(a.key)] {
+			a := o.attributeOf(o.pair(pair))
+			if p.Measurement, p.FormerDigest = p.Measurement+a.hash, p.FormerDigest+a.former; resourceKeys[string(a.key)] {
 				p.Resource[string(a.key)] = string(a.text)
 			}
 		}

@@ -26,13 +26,15 @@ type valueType [2][]byte
 
 func (t valueType) equal(u valueType) bool { return bytes.Equal(t[0], u[0]) && bytes.Equal(t[1], u[1]) }
 
+func (t valueType) hash() uint64 { return Hash(xxh3.Hash(t[0]), xxh3.Hash(t[1])) }
+
 // column is a profile, with all but its samples read.
 type column struct {
 	message, id            []byte
 	sampleType, periodType valueType
 	start, duration        uint64
 	period                 uint64
-	attributes             uint64    // their digest
+	attributes, former     uint64    // the hash of its attributes, and their part in a FormerDigest
 	patterns               [2][]byte // pprof's drop_frames and keep_frames
 }
 
@@ -84,7 +86,7 @@ func (o *otlp) column(message []byte) column {
 		case 11:
 			for index := range o.varints(f) {
 				a := o.attribute(index)
-				switch c.attributes += a.hash; string(a.key) {
+				switch c.attributes, c.former = c.attributes+a.hash, c.former+a.former; string(a.key) {
 				case "pprof.profile.drop_frames":
 					c.patterns[0] = a.text
 				case "pprof.profile.keep_frames":
@@ -106,7 +108,8 @@ func (o *otlp) convert(columns []column, p Profile) Profile {
 	o.profiles++
 	o.w = newWriter(o.failure, o.buf)
 	first := columns[0]
-	p.ID, p.Digest = first.id, p.Digest+first.attributes
+	p.ID, p.FormerDigest = first.id, p.FormerDigest+first.former
+	p.Measurement = Hash(p.Measurement, first.start, first.duration, first.period, first.periodType.hash(), first.attributes)
 	o.used += len(first.patterns[0]) + len(first.patterns[1])
 	for _, text := range p.Resource {
 		o.used += len(text)
@@ -118,7 +121,7 @@ func (o *otlp) convert(columns []column, p Profile) Profile {
 	o.w.valueType(pprofPeriodType, text(first.periodType[0]), text(first.periodType[1]))
 	drop, keep := text(first.patterns[0]), text(first.patterns[1])
 	o.w.buf = appendNumbers(appendNumbers(o.w.buf, pprofDropFrames, drop, keep, first.start, first.duration), pprofPeriod, first.period)
-	p.Digest += o.writeSamples(columns)
+	o.writeSamples(columns, &p)
 	p.Pprof, o.buf = o.w.buf, o.w.buf
 	return p
 }
@@ -126,71 +129,90 @@ func (o *otlp) convert(columns []column, p Profile) Profile {
 // sampleKey is equal for a sample in each column. A sender may leave it out of those in which its value is 0.
 type sampleKey struct{ stack, operation, labels uint64 }
 
-// writeSamples returns the samples' part of the Digest.
-func (o *otlp) writeSamples(columns []column) (digest uint64) {
+// writeSamples also sets p.Columns, and adds the samples' part of p.FormerDigest.
+func (o *otlp) writeSamples(columns []column, p *Profile) {
 	var keys []sampleKey
-	var values []uint64 // for each key, one of each column
+	var values, hashes []uint64 // for each key, one value of each column, and its sample.hash
 	places, width := map[sampleKey]int{}, len(columns)
+	p.Columns = make([]Column, width)
 	for i, c := range columns {
+		var sum uint64
 		for message := range o.messages(c.message, 2) {
-			key, weight, times := o.sample(message)
-			digest += key.labels + times
-			at := once(places, key, func() int {
-				keys, values = append(keys, key), append(values, make([]uint64, width)...)
+			s := o.sample(message)
+			p.FormerDigest, sum = p.FormerDigest+s.labels+s.formerTimes, sum+(s.hash|1)*(s.weight+s.times)
+			at := once(places, s.sampleKey, func() int {
+				keys, values, hashes = append(keys, s.sampleKey), append(values, make([]uint64, width)...), append(hashes, s.hash)
 				return len(values) - width
 			})
-			switch values[at+i] = stacks.Plus(values[at+i], weight); {
+			switch values[at+i] = stacks.Plus(values[at+i], s.weight); {
 			case len(keys) > stacks.MaxStacks:
 				o.fail(errTooMany)
 			case len(values) > stacks.MaxFrames:
 				o.fail(errTooManyValues)
 			}
 		}
+		var withValue []uint64
+		for key, hash := range hashes {
+			if values[key*width+i] > 0 {
+				withValue = append(withValue, hash)
+			}
+		}
+		p.Columns[i] = Column{Samples: Hash(c.sampleType.hash(), xxh3.Hash(c.id), sum), Stacks: hashSet(withValue)}
 	}
 	for i := 0; i < len(keys) && o.err == nil; i++ {
 		o.w.sample(o.locations(keys[i].stack), keys[i].operation, values[i*width:][:width]...)
 	}
-	return digest
 }
 
-// sample reads one. Its weight is the sum of its values, or else the number of its timestamps, of which times is a digest.
-func (o *otlp) sample(message []byte) (key sampleKey, weight, times uint64) {
-	var timestamps uint64
+type sample struct {
+	sampleKey
+	weight uint64 // the sum of its values, or else the number of its timestamps
+	hash   uint64 // of its stack, attributes and link
+	// times is the sum of a hash of each timestamp, and formerTimes is their part in a FormerDigest.
+	times, formerTimes uint64
+}
+
+func (o *otlp) sample(message []byte) (s sample) {
+	var timestamps, attributes, link uint64
 	hasValues := false
 	for f := range o.fields(message) {
 		switch f.id {
 		case 1:
-			key.stack = o.number(f)
+			s.stack = o.number(f)
 		case 2:
 			for index := range o.varints(f) {
 				a := o.attribute(index)
-				if key.labels += a.hash; key.operation == 0 && len(a.text) > 0 && namesOperation(a.key) {
-					key.operation = o.w.operation(a.text)
+				if s.labels, attributes = s.labels+a.former, attributes+a.hash; s.operation == 0 && len(a.text) > 0 && namesOperation(a.key) {
+					s.operation = o.w.operation(a.text)
 				}
 			}
 		case 3:
-			if o.number(f) != 0 {
-				key.labels += xxh3.Hash(o.entry(otlpLinks, f.number))
+			if link = o.number(f); link != 0 {
+				s.labels += xxh3.Hash(o.entry(otlpLinks, link))
 			}
 		case 4:
 			for v := range o.varints(f) {
-				weight, hasValues = stacks.Plus(weight, v), true
+				s.weight, hasValues = stacks.Plus(s.weight, v), true
 			}
 		case 5:
 			if f.typ == protowire.Fixed64Type {
-				timestamps, times = timestamps+1, times+f.number
-			} else {
-				timestamps, times = timestamps+uint64(len(o.bytes(f))/8), times+xxh3.Hash(f.bytes)
+				timestamps, s.times, s.formerTimes = timestamps+1, s.times+Hash(f.number), s.formerTimes+f.number
+				continue
 			}
+			for packed := o.bytes(f); len(packed) >= 8; packed = packed[8:] {
+				timestamps, s.times = timestamps+1, s.times+Hash(binary.LittleEndian.Uint64(packed))
+			}
+			s.formerTimes += xxh3.Hash(f.bytes)
 		}
 	}
 	if !hasValues {
-		weight = timestamps
+		s.weight = timestamps
 	}
 	if !hasValues && timestamps == 0 { // earlier versions have the values under another number, and would count as nothing
 		o.malformed("a sample has neither values nor timestamps")
 	}
-	return key, weight, times
+	s.hash = Hash(o.content(otlpStacks, s.stack), attributes, o.content(otlpLinks, link))
+	return s
 }
 
 // locations returns a stack as writer.sample takes it. That is valid until the next call.
