@@ -62,9 +62,6 @@ func appendAliases(dst []byte, aliases []Alias) []byte {
 
 // AliasesOf returns those of a Compacted's Body.
 func AliasesOf(body []byte) (aliases []Alias) {
-	if codec.VersionOf(body) != bodyFormat.Version {
-		return nil
-	}
 	h, _, _ := openBody(body)
 	for r := codec.NewReader(h.aliases); r.Len() > 0 && r.Err() == nil; {
 		aliases = append(aliases, Alias{Use: Use(r.Byte()), End: int64(r.Uint64()), Identity: r.Uint64(), Fingerprint: r.Uint64()})
