@@ -37,6 +37,9 @@ A pprof and folded text keep their identity. Nothing on the way rewrites their b
 Intake still works out what 0ab53f81 would have stored, and names that fingerprint and that digest. A test pins both to values that the release's own code gave.
 For JFR it also names the four dumps that can have come just before. A profile that is found so gets today's fingerprints too. [L1590](bugs/L1590-profile-in-another-form-across-upgrade.md) is what cannot be known.
 
+I first told that a region had followed 0ab53f81 by the version of its records alone. On real processes, a region in which that release had committed nothing then counted 480 samples for 280:
+today's build commits the backlog, in today's version. So a window's record now says whether it may have that release's data.
+
 ## What it costs
 
 - An OTLP profile has four fingerprints where it had one, and a JFR chunk two or more. Past 32,768 in a window, a region's are in its files and not in etcd too.

@@ -54,6 +54,7 @@ func newCommit(schedule position.Schedule, snap *position.Snapshot, results []sh
 	}
 
 	c.added = position.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Newest: c.window, Seal: c.seal.Point()}
+	c.added.Unversioned = snap.Positions[0].Unversioned()
 	if len(held) > 0 {
 		c.added.Newest = held[len(held)-1].Start.UnixNano()
 	}

@@ -36,9 +36,10 @@ type Fingerprints struct {
 	Seal Point `json:"seal,omitzero"`
 	// Original is the window, if the record was taken over from another history. Window is then only its place.
 	Original int64 `json:"original,omitempty"`
+	// Unversioned means that the window may have data that a release up to 0ab53f81 took.
+	Unversioned bool `json:"unversioned,omitempty"`
 
-	undated     bool // the record is of version 1, which had neither Newest nor BadClocks
-	unversioned bool // see Snapshot.FollowsUnversioned
+	undated bool // the record is of version 1, which had neither Newest nor BadClocks
 }
 
 // FingerprintFile is one assignment's file.

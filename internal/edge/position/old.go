@@ -73,12 +73,13 @@ func (c *Position) Unversioned() bool { return c.unversioned }
 
 // FollowsUnversioned reports whether a release up to 0ab53f81 ran the region within the duplicate horizon.
 func (s *Snapshot) FollowsUnversioned() bool {
-	return slices.ContainsFunc(s.Positions, (*Position).Unversioned) || slices.ContainsFunc(s.Recent(), func(f *Fingerprints) bool { return f.unversioned })
+	return slices.ContainsFunc(s.Positions, (*Position).Unversioned) || slices.ContainsFunc(s.Recent(), func(f *Fingerprints) bool { return f.Unversioned })
 }
 
 func (f *Fingerprints) decode(value []byte) error {
 	err := format.UnwrapJSON(value, f)
-	f.Newest, f.undated, f.unversioned = max(f.Newest, f.Window), codec.VersionOf(value) == 1, codec.VersionOf(value) <= lastUnversioned
+	f.Newest, f.undated = max(f.Newest, f.Window), codec.VersionOf(value) == 1
+	f.Unversioned = f.Unversioned || codec.VersionOf(value) <= lastUnversioned
 	return err
 }
 
