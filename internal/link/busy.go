@@ -33,6 +33,7 @@ func (s *session) askIfBusy() {
 		return
 	}
 	if s.isBusy.Store(len(reply) > 0); len(reply) > 0 {
+		s.stay.keptWaiting.Store(true)
 		s.moved()
 	}
 }

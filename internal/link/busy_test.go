@@ -128,6 +128,35 @@ func TestTheRegionOfADeadNodeDeliversOnlyToItsNewHome(t *testing.T) {
 	})
 }
 
+// D1550: an overloaded home refused the lane, and the region then overloaded the next node for half an hour.
+func TestARegionThatLeftItsHomeGoesBackOnceTheNextNodeKeepsItWaiting(t *testing.T) {
+	for name, takes := range map[string]time.Duration{"keeps up": 5 * time.Second, "busy": 40 * time.Second, "past the call's limit": 100 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			var c refused
+			runEdges(t, 1, farWAN(), c.config(2e6), func(t *testing.T, r *rig) {
+				time.Sleep(10 * time.Second)
+				home := c.at.Load().(string)
+				r.mu.Lock()
+				r.home, r.busy = home, takes
+				r.mu.Unlock()
+				r.decoding.Store(true)
+				c.by.Store(home)
+				time.Sleep(30 * time.Second)
+				c.by.Store("")
+				next := c.at.Load().(string)
+				r.seal(noise(t, 0, 300_000), noise(t, 1, 300_000), noise(t, 2, 300_000), noise(t, 3, 300_000))
+				r.Drain(20 * time.Minute)
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				// The retry of a call that timed out may get its turn at the node that the region has left.
+				if stays := name == "keeps up"; next == home || r.takers[0] != next || slices.Contains(r.takers, home) == stays || !stays && r.takers[len(r.takers)-1] != home {
+					t.Errorf("the models went to %v, and the region's home is %s", r.takers, home)
+				}
+			})
+		})
+	}
+}
+
 func TestARegionThatFindsNoHomeStillDelivers(t *testing.T) {
 	runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: 2e6}, func(t *testing.T, r *rig) {
 		r.advises.Store(true)

@@ -169,6 +169,7 @@ func (s *session) confirm(items []*spool.Item) error {
 	s.gaveWay.Store(0)
 	s.wasMissing.Store(false)
 	s.isBusy.Store(false)
+	s.stay.confirmed()
 	s.moved()
 	shippedWindows.Add(float64(len(items)))
 	return nil

@@ -54,7 +54,7 @@ func (s *session) betweenWindows(advised bool) (why error) {
 	case s.refusals.lasting():
 		why = errRefusing
 		s.centers.widen()
-	case advised && !time.Now().Before(s.stayUntil):
+	case advised && !s.stay.lasts():
 		why = errElsewhere
 	}
 	if why == nil || !s.centers.allowMove() {

@@ -35,8 +35,6 @@ const (
 	leaseTrust = 2 * time.Second
 	handOver   = leaseTrust + time.Second
 
-	// stayFor is how long a region ignores advice after leaving a slow or refusing center node, as that may lead back.
-	stayFor = 30 * time.Minute
 	// consultWait is bounded, since a withdrawn center node may confirm nothing.
 	consultWait = 2 * time.Minute
 )
@@ -195,12 +193,12 @@ func (s *Shipper) consult(ctx context.Context) {
 // term is one spell as the shipper.
 type term struct {
 	*Shipper
-	queue     queue
-	flight    flight
-	answerer  *answerer
-	trusted   atomic.Pointer[time.Time] // until when the role is surely ours
-	patience  atomic.Int64              // how long a center may be silent
-	stayUntil time.Time                 // see stayFor; it changes only between sessions
+	queue    queue
+	flight   flight
+	answerer *answerer
+	trusted  atomic.Pointer[time.Time] // until when the role is surely ours
+	patience atomic.Int64              // how long a center may be silent
+	stay     stay
 
 	lastAnswer, lastMoved atomic.Pointer[time.Time] // see trouble
 
@@ -279,9 +277,11 @@ func (t *term) run(ctx context.Context) {
 			t.withdraw(ctx, u.Start)
 			next = t.leave(at)
 		case isOutpaced:
-			next, t.stayUntil = won.by, time.Now().Add(stayFor)
+			next = won.by
+			t.stay.begin()
 		case errors.Is(err, errRefusing):
-			next, t.stayUntil = t.leave(at), time.Now().Add(stayFor)
+			next = t.leave(at)
+			t.stay.begin()
 		case errors.Is(err, errElsewhere):
 			next = t.centers.after(at, 1)
 			continue
