@@ -12,9 +12,9 @@ import (
 	httppprof "net/http/pprof"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime/debug"
 	"runtime/pprof"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -186,7 +186,7 @@ func BenchmarkReplayedHour(b *testing.B) {
 				replay(next, 0)
 				return
 			}
-			pprof.Do(r.Context(), pprof.Labels("route", fmt.Sprint(r.URL.Path, " ", strings.Contains(r.URL.RawQuery, "service"), " ", strings.Contains(r.URL.RawQuery, "graph"))), func(context.Context) { routes().ServeHTTP(w, r) })
+			pprof.Do(r.Context(), pprof.Labels("route", routeOf(r)), func(context.Context) { routes().ServeHTTP(w, r) })
 		}))
 	}()
 	fmt.Printf("serving http://%s\n", public.Addr())
@@ -202,6 +202,18 @@ func BenchmarkReplayedHour(b *testing.B) {
 		replay(minute, 800*time.Millisecond)
 	}
 }
+
+// routeOf names a kind of request in a profile.
+func routeOf(r *http.Request) string {
+	q := r.URL.Query()
+	name := fmt.Sprint(r.URL.Path, " ", q.Get("by"), quoted.ReplaceAllString(q.Get("query")+q.Get("q"), ""))
+	if q.Has("service") {
+		name += " of one"
+	}
+	return name
+}
+
+var quoted = regexp.MustCompile(`"[^"]*"|traces_(spanmetrics_)?`)
 
 // newNode returns the routes with empty caches. It keeps the standing views up to date until ctx ends.
 func newNode(ctx context.Context, c *querytest.Center) http.Handler {

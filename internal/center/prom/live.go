@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -104,23 +106,35 @@ func (src *source) readLive(ctx context.Context, s *selector, hints *storage.Sel
 	}
 	m, regions := s.metrics[0], src.liveRegions(s)
 	t := liveTable{&table{source: src, s: s, m: m, slots: len(g.slots), bounds: s.boundGroups(m)}, g, src.lastWhole(regions), map[liveKey][]cell{}, 0}
-	for _, name := range regions {
-		if err := t.addRegion(ctx, name, src.liveView(name)); err != nil {
+	for i, name := range regions {
+		if err = t.addRegion(ctx, name, src.liveView(name)); err == nil && (s.keeps(labelRegion) || i == len(regions)-1) {
+			all, err = t.flush(all)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	if err := src.Take(g.bytes(len(t.series) * max(len(t.bounds), 1))); err != nil {
+	slices.SortFunc(all, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	return all, src.chargeLabels(all)
+}
+
+// flush moves the table's series, which are of one region or none, to the end of all. They mostly come in the order of their labels, which is far quicker to sort.
+func (t *liveTable) flush(all []promql.Series) ([]promql.Series, error) {
+	if err := t.Take(t.grid.bytes(len(t.series) * max(len(t.bounds), 1))); err != nil {
 		return nil, err
 	}
-	for key, cells := range t.series {
-		series, err := t.output(s.liveLabels(m, key), g, cells)
+	defer clear(t.series)
+	keys := slices.AppendSeq(make([]liveKey, 0, len(t.series)), maps.Keys(t.series))
+	slices.SortFunc(keys, func(a, b liveKey) int { return strings.Compare(a.Service, b.Service) })
+	b := labels.NewBuilder(labels.EmptyLabels())
+	for _, key := range keys {
+		series, err := t.output(t.s.liveLabels(b, t.m, key), t.grid, t.series[key])
 		if err != nil {
 			return nil, err
 		}
 		all = append(all, series...)
 	}
-	slices.SortFunc(all, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
-	return all, src.chargeLabels(all)
+	return all, nil
 }
 
 // keepAfter removes the times before one.
@@ -340,8 +354,10 @@ func (t *liveTable) addComplete(name string, c liveCover, ends []int64) {
 	t.series[liveKey{region: name}] = cells
 }
 
-func (s *selector) liveLabels(m *metric, key liveKey) *labels.Builder {
-	b := labels.NewBuilder(labels.EmptyLabels()).Set(labelRegion, key.region).Set(collector.service, key.Service)
+// liveLabels returns b, with only the labels of a series.
+func (s *selector) liveLabels(b *labels.Builder, m *metric, key liveKey) *labels.Builder {
+	b.Reset(labels.EmptyLabels())
+	b.Set(labelRegion, key.region).Set(collector.service, key.Service)
 	if s.mode == total && s.quantile == nil {
 		b.Set(labelName, m.name)
 	}
@@ -356,8 +372,9 @@ func (f *finder) findLive(ctx context.Context, s *selector, m *metric, region st
 	if f.to.Before(f.now.Add(-live.Kept)) || f.from.After(f.now.Add(time.Minute)) {
 		return nil
 	}
+	b := labels.NewBuilder(labels.EmptyLabels())
 	if !m.counts() {
-		return f.add(s, s.liveLabels(m, liveKey{region: region}))
+		return f.add(s, s.liveLabels(b, m, liveKey{region: region}))
 	}
 	bounds := []bound{{}}
 	if m.measure == classic && s.keeps(labelBound) {
@@ -367,7 +384,7 @@ func (f *finder) findLive(ctx context.Context, s *selector, m *metric, region st
 	q.From, q.To, q.ByDelivery, q.Idle, q.Take = v.Due, v.Due, true, true, f.Take
 	series, err := v.Series(ctx, q)
 	for key := range series {
-		b := s.liveLabels(m, liveKey{region, key})
+		s.liveLabels(b, m, liveKey{region, key})
 		for _, le := range bounds {
 			if err := f.add(s, b.Set(labelBound, le.label)); err != nil || f.full() {
 				return err

@@ -19,7 +19,7 @@ type View struct {
 	Due int64
 
 	region  *region
-	reports []*live.Report
+	reports []report
 	now     int64 // the region's time
 	dropped int64 // as in region
 }
@@ -49,7 +49,7 @@ func (v View) First() int64 {
 
 // Heading returns that of a tick's report, or nil if there is none.
 func (v View) Heading(tick int64) *live.Heading {
-	if i, has := slices.BinarySearchFunc(v.reports, tick, func(r *live.Report, tick int64) int { return int(r.Tick - tick) }); has {
+	if i, has := find(v.reports, tick); has {
 		return &v.reports[i].Heading
 	}
 	return nil
@@ -98,6 +98,9 @@ type reading struct {
 	services map[string]*readService
 	head     readService // before the first
 	bytes    int         // not yet taken
+
+	numbering *numbering     // of the last brief
+	numbered  []*readService // by its numbers
 }
 
 type readService struct {
@@ -109,7 +112,7 @@ type readService struct {
 
 // Series returns a point for each tick of the range, for each series.
 func (v View) Series(ctx context.Context, q Query) (map[Key][]Point, error) {
-	r := &reading{Query: q, series: map[Key][]Point{}, services: map[string]*readService{}}
+	r := &reading{Query: q}
 	dropped, err := r.begin(v.region)
 	if err != nil {
 		return nil, err
@@ -132,6 +135,10 @@ func (v View) Series(ctx context.Context, q Query) (map[Key][]Point, error) {
 // begin adds what is in no report: the idle series, and the totals of the reports up to the tick that it returns.
 func (r *reading) begin(region *region) (dropped int64, _ error) {
 	region.mu.RLock()
+	r.series, r.services = map[Key][]Point{}, make(map[string]*readService, len(region.known))
+	if r.ByService && r.Service == nil {
+		r.series = make(map[Key][]Point, len(region.known))
+	}
 	if dropped = region.dropped; r.Earlier {
 		r.addGone(&region.gone)
 	}
@@ -145,7 +152,7 @@ func (r *reading) begin(region *region) (dropped int64, _ error) {
 	}
 	region.mu.RUnlock()
 	for _, key := range idle {
-		if s := r.service([]byte(key.Service)); s.wanted {
+		if s := r.service(key.Service); s.wanted {
 			r.points(s, key.Status)
 		}
 		if err := r.take(); err != nil {
@@ -155,27 +162,25 @@ func (r *reading) begin(region *region) (dropped int64, _ error) {
 	return dropped, r.take()
 }
 
-func (r *reading) add(report *live.Report) error {
+func (r *reading) add(report report) error {
+	if report.brief != nil && !r.Durations {
+		return r.addBrief(report.brief, report.Tick)
+	}
 	last := &r.head
 	for name, cells := range report.Services {
 		s := last.next
 		if s == nil || s.name != string(name) {
-			s = r.service(name)
+			s = r.service(string(name))
 		}
 		if last.next, last = s, s; !s.wanted {
 			continue
 		}
 		for c := range cells.All {
-			tick := c.Tick
-			if r.ByDelivery {
-				tick = report.Tick
-			}
-			backlog := r.ByDelivery && c.Tick < report.Tick-live.Ticks(News)
-			if !r.Status[c.Status] || tick > r.To || !r.Earlier && (tick < r.From || backlog) || slices.Contains(r.Without, tick) {
+			tick, counts := r.tickOf(c.Status, c.Tick, report.Tick)
+			if !counts {
 				continue
 			}
-			points := r.points(s, c.Status)
-			p := &points[min(max(int(tick-r.From), 0), len(points)-1)]
+			p := r.point(s, c.Status, tick)
 			if p.Count += c.Count; r.Durations {
 				for bucket, n := range c.Buckets {
 					r.bytes += p.Add(bucket, n)
@@ -189,11 +194,20 @@ func (r *reading) add(report *live.Report) error {
 	return nil
 }
 
+// tickOf returns the tick in which some requests count, if they do.
+func (r *reading) tickOf(status span.Status, ended, delivered int64) (tick int64, counts bool) {
+	if tick = ended; r.ByDelivery {
+		tick = delivered
+	}
+	backlog := r.ByDelivery && ended < delivered-live.Ticks(News)
+	return tick, r.Status[status] && tick <= r.To && (r.Earlier || tick >= r.From && !backlog) && !slices.Contains(r.Without, tick)
+}
+
 func (r *reading) addGone(gone *live.Totals) {
 	for name, total := range gone.Services {
 		for status := range total.ByStatus {
 			d := &total.ByStatus[status]
-			if s := r.service([]byte(name)); s.wanted && r.Status[status] && d.Counts != nil {
+			if s := r.service(name); s.wanted && r.Status[status] && d.Counts != nil {
 				p := &r.points(s, span.Status(status))[0]
 				for bucket, n := range d.All {
 					if p.Count += n; r.Durations {
@@ -205,15 +219,23 @@ func (r *reading) addGone(gone *live.Totals) {
 	}
 }
 
-func (r *reading) service(name []byte) *readService {
+func (r *reading) service(name string) *readService {
 	const serviceBytes = 160
-	s := r.services[string(name)]
+	s := r.services[name]
 	if s == nil {
-		s = &readService{name: string(name)}
+		s = &readService{name: name}
 		s.wanted = r.Service == nil || r.Service(s.name)
 		r.services[s.name], r.bytes = s, r.bytes+serviceBytes+len(name)
 	}
 	return s
+}
+
+func (r *reading) point(s *readService, status span.Status, tick int64) *Point {
+	points := s.points[status]
+	if points == nil {
+		points = r.points(s, status)
+	}
+	return &points[min(max(int(tick-r.From), 0), len(points)-1)]
 }
 
 func (r *reading) points(s *readService, status span.Status) []Point {

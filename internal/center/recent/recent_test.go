@@ -3,6 +3,8 @@ package recent
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"tracefold/internal/link/live"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
+	"tracefold/internal/span"
 )
 
 // message is the report of the tick that ended so many ticks ago, with one request for each of some services.
@@ -78,6 +81,44 @@ func TestTheOldestReportsGiveWayToMemoryAndStillCountOnce(t *testing.T) {
 		time.Sleep(2 * live.Kept)
 		if s.sweep(); len(s.Regions()) > 0 {
 			t.Errorf("%v are still kept", s.Regions())
+		}
+	})
+}
+
+func TestBriefsGiveTheCountsOfTheirReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, rng, briefs, numberings := New(1<<30), rand.New(rand.NewPCG(1, 2)), 0, map[*numbering]bool{}
+		for i := range 60 {
+			time.Sleep(live.Tick)
+			now, table := time.Now().UnixNano(), new(live.Table)
+			tick := live.TickOf(now) - 1
+			for range 200 { // names come and go
+				table.Add(table.Service(fmt.Append(nil, "s", 20*i+rng.IntN(100))), tick+1-rng.Int64N(40), span.Status(rng.IntN(live.Statuses)), 100, 1+rng.Uint64N(1000))
+			}
+			if i%20 == 0 {
+				table.Add(table.Service([]byte("s1")), tick, 0, 100, 1<<32)
+			}
+			s.Add("r1", now, table.Report(live.Heading{Tick: tick}))
+		}
+		with, without := s.View("r1"), s.View("r1")
+		for i, r := range with.reports {
+			if without.reports[i].brief = nil; r.brief != nil {
+				briefs, numberings[r.brief.numbering] = briefs+1, true
+			}
+		}
+		if briefs != 57 || len(numberings) < 2 {
+			t.Fatalf("%d briefs in %d numberings", briefs, len(numberings))
+		}
+		for range 300 {
+			coin := func() bool { return rng.IntN(2) == 0 }
+			q := Query{To: with.Due - rng.Int64N(30), ByDelivery: coin(), Earlier: coin(), Together: coin(), Idle: coin(), ByService: coin(), ByStatus: coin(), Status: [...]bool{coin(), coin(), coin()}}
+			if q.From = q.To - rng.Int64N(40); coin() {
+				q.Without, q.Service = []int64{q.To - 1}, func(name string) bool { return len(name)%2 == 0 }
+			}
+			got, _ := with.Series(t.Context(), q)
+			if want, _ := without.Series(t.Context(), q); !reflect.DeepEqual(got, want) {
+				t.Fatalf("%+v gives other counts", q)
+			}
 		}
 	})
 }

@@ -100,7 +100,7 @@ func (s *Store) lacking(theirs map[string]live.Held) (answer []byte) {
 		v := s.View(name)
 		for _, report := range v.reports {
 			if silent, has := theirs[name][report.Tick]; !has || silent > len(report.Silent) {
-				all = append(all, lacked{name, v.now, report})
+				all = append(all, lacked{name, v.now, report.Report})
 			}
 		}
 	}

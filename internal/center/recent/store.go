@@ -30,12 +30,14 @@ func New(bytes int) *Store { return &Store{bytes: bytes, regions: map[string]*re
 
 type region struct {
 	mu      sync.RWMutex
-	reports []*live.Report // by tick
+	reports []report // by tick
 	bytes   int
 	dropped int64 // the last tick that is in gone
 	// The region's time at a moment of this node's monotonic clock. So no answer depends on the two wall clocks' agreeing.
 	clock int64
 	heard time.Time
+
+	numbering *numbering // for the next brief, or nil
 
 	known map[string]*[live.Statuses]int64 // the last tick in whose report each series was
 	gone  live.Totals                      // of the reports that are no longer kept
@@ -81,7 +83,7 @@ func (s *Store) take(name string, message []byte) error {
 }
 
 // Add keeps a region's report, given the region's present time, unless it has one of that tick which lacks no more writers.
-func (s *Store) Add(name string, now int64, report *live.Report) {
+func (s *Store) Add(name string, now int64, added *live.Report) {
 	s.mu.Lock()
 	r := s.regions[name]
 	if r == nil {
@@ -94,18 +96,24 @@ func (s *Store) Add(name string, now int64, report *live.Report) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.setClock(now)
-	i, has := slices.BinarySearchFunc(r.reports, report.Tick, func(r *live.Report, tick int64) int { return int(r.Tick - tick) })
+	i, has := find(r.reports, added.Tick)
 	switch {
-	case report.Tick > live.TickOf(now), report.Tick <= r.dropped, has && len(report.Silent) >= len(r.reports[i].Silent):
+	case added.Tick > live.TickOf(now), added.Tick <= r.dropped, has && len(added.Silent) >= len(r.reports[i].Silent):
 		return
 	case has:
-		r.bytes, r.reports[i] = r.bytes-r.reports[i].Bytes(), report
+		r.bytes -= r.reports[i].bytes()
 	default:
-		r.reports = slices.Insert(r.reports, i, report)
+		r.reports = slices.Insert(r.reports, i, report{})
 	}
-	r.bytes += report.Bytes()
-	r.learn(report)
+	r.reports[i] = report{added, r.briefOf(added)}
+	r.bytes += r.reports[i].bytes()
+	r.learn(added)
 	r.trim(share)
+}
+
+// find returns the place of a tick's report, or where it belongs.
+func find(reports []report, tick int64) (int, bool) {
+	return slices.BinarySearchFunc(reports, tick, func(r report, tick int64) int { return int(r.Tick - tick) })
 }
 
 // setClock takes the region's time from a message, which may have been slow. If that is far behind, the region has begun anew with another clock.
@@ -139,9 +147,12 @@ func (r *region) learn(report *live.Report) {
 // trim drops the reports that are too old, and more while they take over some bytes.
 func (r *region) trim(bytes int) {
 	oldest, n := live.TickOf(r.now()-int64(live.Kept)), 0
+	for i := 0; i < len(r.reports) && r.bytes > bytes; i++ { // briefs only save time, so they go first
+		r.bytes, r.reports[i].brief = r.bytes-r.reports[i].bytes()+r.reports[i].Bytes(), nil
+	}
 	for ; n < len(r.reports) && (r.reports[n].Tick < oldest || r.bytes > bytes && n < len(r.reports)-1); n++ {
-		r.gone.Add(r.reports[n])
-		r.bytes, r.dropped = r.bytes-r.reports[n].Bytes(), r.reports[n].Tick
+		r.gone.Add(r.reports[n].Report)
+		r.bytes, r.dropped = r.bytes-r.reports[n].bytes(), r.reports[n].Tick
 	}
 	if r.reports = slices.Delete(r.reports, 0, n); n > 0 {
 		maps.DeleteFunc(r.known, func(_ string, last *[live.Statuses]int64) bool { return slices.Max(last[:]) < oldest })
