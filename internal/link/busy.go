@@ -1,9 +1,12 @@
 package link
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"time"
+
+	"tracefold/internal/base/clock"
 )
 
 // A center node that is summing many models is slow, but it is not stuck. If its regions moved on, each would send its
@@ -21,6 +24,32 @@ func (s *Server) busy(region string) []byte {
 		return []byte{1}
 	}
 	return nil
+}
+
+// A call of the lane may time out at such a node too. That is no fault of the node's, and to move the region would only overload the next one.
+
+// busyEnough is for how much of a call the node must have been summing models, for the call's timeout to be put down to that.
+const busyEnough = callLimit / 6
+
+var errBusy = errors.New("the call timed out while the center node was busy with models")
+
+// countBusy keeps busyFor until ctx ends.
+func (s *Server) countBusy(ctx context.Context) {
+	for s.Busy != nil && clock.Sleep(ctx, time.Second) {
+		if s.Busy() {
+			s.busyFor.Add(int64(time.Second))
+		}
+	}
+}
+
+// callLane calls a handler, and tells a timeout at a busy node from other errors.
+func (s *Server) callLane(ctx context.Context, h LaneHandler, region string, body []byte) ([]byte, error) {
+	before := s.busyFor.Load()
+	reply, err := h(ctx, region, body)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && time.Duration(s.busyFor.Load()-before) >= busyEnough {
+		return nil, errBusy
+	}
+	return reply, err
 }
 
 // askIfBusy counts the work of a busy center node as progress.

@@ -199,6 +199,7 @@ func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test 
 				}
 				return nil, nil
 			})
+			s.HandleLane("outlast", func(ctx context.Context, _ string, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() })
 			s.HandleDigests(&r.digests)
 			s.HandleCoverage(recovering)
 			n.Tasks.Go(func() { _ = s.Serve(n.Ctx, l) })

@@ -28,7 +28,7 @@ func (r *refusals) note(route string, err error) {
 	defer r.mu.Unlock()
 	if err == nil {
 		delete(r.runs, route)
-	} else if errors.As(err, new(refusal)) {
+	} else if why, refused := errors.AsType[refusal](err); refused && string(why) != errBusy.Error() {
 		run, ok := r.runs[route]
 		if run.last = time.Now(); !ok {
 			run.first = run.last

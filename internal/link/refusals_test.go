@@ -51,6 +51,31 @@ func TestARegionLeavesACenterNodeThatKeepsRefusingItsLane(t *testing.T) {
 	}
 }
 
+// D1550: answers took a busy node over a minute, and its regions went to nodes that had two of their own.
+func TestCallsThatTimeOutMoveARegionOnlyFromANodeThatIsNotBusy(t *testing.T) {
+	for name, busy := range map[string]bool{"stuck": false, "busy": true} {
+		t.Run(name, func(t *testing.T) {
+			var sessions atomic.Int64
+			cfg := link.Config{BitsPerSecond: 400_000, Lane: func(ctx context.Context, lane *link.Lane) {
+				for sessions.Add(1); clock.Sleep(ctx, time.Second); {
+					_, _ = lane.Call("outlast", nil)
+				}
+			}}
+			runEdges(t, 1, new(linktest.WAN), cfg, func(t *testing.T, r *rig) {
+				for range 10 { // a model takes a third of each minute
+					r.decoding.Store(busy)
+					time.Sleep(20 * time.Second)
+					r.decoding.Store(false)
+					time.Sleep(40 * time.Second)
+				}
+				if (sessions.Load() == 1) != busy {
+					t.Errorf("the region had %d sessions; its node was busy: %t", sessions.Load(), busy)
+				}
+			})
+		})
+	}
+}
+
 func TestBriefRefusalsMoveNoRegion(t *testing.T) {
 	var c refused
 	runEdges(t, 1, new(linktest.WAN), c.config(20e6), func(t *testing.T, _ *rig) {

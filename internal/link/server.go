@@ -69,10 +69,11 @@ type Server struct {
 	lanes    map[string]LaneHandler
 	fetches  map[string]fetchHandler
 	uploads  uploads
-	relays   *relays  // nil without Join
-	turns    sync.Map // by region: a channel that holds a value while one of its deliveries runs
-	pending  sync.Map // by region: an *atomic.Int32 with how many run or wait
-	running  sync.Map // by region: when that one began
+	relays   *relays      // nil without Join
+	turns    sync.Map     // by region: a channel that holds a value while one of its deliveries runs
+	pending  sync.Map     // by region: an *atomic.Int32 with how many run or wait
+	running  sync.Map     // by region: when that one began
+	busyFor  atomic.Int64 // how long Busy has held, in all
 	complain rate.Sometimes
 }
 
@@ -101,6 +102,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		}
 		l.Close()
 	})
+	tasks.Go(func() { s.countBusy(ctx) })
 	if s.relays != nil {
 		tasks.Go(func() { s.serveRelayed(ctx) })
 	}
@@ -221,7 +223,7 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 	if h == nil {
 		return nil, fmt.Errorf("unknown route %q", route)
 	}
-	reply, err := h(call, region, body)
+	reply, err := s.callLane(call, h, region, body)
 	if len(reply) > MaxLaneReply {
 		return nil, fmt.Errorf("a reply of %d bytes is past the lane's limit of %d", len(reply), MaxLaneReply)
 	}
