@@ -111,6 +111,9 @@ func (e *Edge) slims() bool {
 // Encode prepares a batch for Append.
 func (e *Edge) Encode(b *record.Batch) error {
 	noteBackfill(b, time.Unix(0, e.view.Current().Now()), e.schedule.Window)
+	if st := e.view.Current().State; st != nil {
+		e.encoder.Readers.Store(int32(len(st.Assignments)))
+	}
 	if e.slims() {
 		b.Slim(e.real.Sampled)
 	}

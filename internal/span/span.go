@@ -91,10 +91,13 @@ type Op struct {
 }
 
 // NewOp returns the operation with its hashes set.
-func NewOp(service, name string, kind Kind) *Op {
+func NewOp(service, name string, kind Kind) *Op { return new(MakeOp(service, name, kind)) }
+
+// MakeOp is NewOp without an allocation.
+func MakeOp(service, name string, kind Kind) Op {
 	const spread = 0x9e3779b97f4a7c15 // in XXH3, one byte of a short name can make up for a small change of the seed
 	sh := xxh3.HashString(service)
-	return &Op{
+	return Op{
 		Hash:        xxh3.HashStringSeed(name, sh+uint64(kind)*spread),
 		ServiceHash: sh,
 		Service:     service,

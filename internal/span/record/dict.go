@@ -65,7 +65,7 @@ func (d *Dict) define(def *definition) {
 
 func (d *Dict) sharedShape(content []byte) *shape {
 	s := &d.read
-	d.readShape(s, content)
+	d.readShape(s, content, inlineOps.get)
 	return definedShapes.intern(ident{s.hash, s.op.Hash}, 8*len(s.pairs), func() *shape {
 		kept, pairs := reuse.WithList[shape](s.pairs)
 		*kept = shape{s.hash, s.op, pairs, s.row}
@@ -124,13 +124,13 @@ var (
 )
 
 func (d *Dict) resource(in *cursor) *span.Resource {
-	return reference(in, &d.resources, inlineResources, unknownResource)
+	return reference(in, &d.resources, inlineResources.get, unknownResource)
 }
 
-func reference[T any](in *cursor, defined *pages[T], inline *interner[T], unknown *T) *T {
+func reference[T any](in *cursor, defined *pages[T], inline func([]byte) *T, unknown *T) *T {
 	code := in.uvarint()
 	if code == 0 {
-		return inline.get(in.sized())
+		return inline(in.sized())
 	}
 	if entry := defined.get(code); entry != nil {
 		return entry

@@ -3,6 +3,7 @@ package record
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -36,6 +37,8 @@ const (
 type Encoder struct {
 	// Window is the length of the region's windows. NewEncoder makes it a minute.
 	Window time.Duration
+	// Readers is how many shards read its frames. It may change at any time. See sightings.go.
+	Readers atomic.Int32
 
 	// Only for Append.
 	appended *generation // of the last frame
@@ -65,7 +68,7 @@ type dictionary struct {
 	resourceBytes    int        // that resources have taken
 	turnedAway       bool       // some entry, for the memory of other entries or of readers
 	policy           *policy
-	seenShapes       *[1 << 18]uint16 // fingerprints of some that have no code
+	seenShapes       *[1 << 18]uint16 // and operations, that have no code; see sight
 }
 
 // scratch is the memory for one batch.

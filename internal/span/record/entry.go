@@ -47,11 +47,27 @@ func (b *Batch) appendOp(dst, service []byte, at uint32) []byte {
 }
 
 func readOp(content []byte) *span.Op {
+	return span.NewOp(splitOp(content, string(content))) // one allocation for both names
+}
+
+// splitOp returns an operation's names as parts of text, which equals its content.
+func splitOp(content []byte, text string) (service, name string, _ span.Kind) {
 	r := codec.NewReader(content)
 	kind := enum(uint64(r.Byte()), span.KindConsumer)
-	text := string(content) // one allocation for both names
-	service := textIn(text, r)
-	return span.NewOp(service, textIn(text, r), kind)
+	service = textIn(text, r)
+	return service, textIn(text, r), kind
+}
+
+// borrowedOp is an operation whose names are still in a record. Most that are spelled out are known already, and only their hashes are needed.
+type borrowedOp struct {
+	span.Op
+	content []byte
+}
+
+// borrow is readOp without any allocation. The result is valid until the next call.
+func (o *borrowedOp) borrow(content []byte) *span.Op {
+	o.Op, o.content = span.MakeOp(splitOp(content, borrow(content))), content
+	return &o.Op
 }
 
 // textIn is r.Text, as a part of a string that has all that r was given.

@@ -55,7 +55,7 @@ func (d *Dict) knowsRun(data []byte) bool {
 		if code == 0 {
 			if content := in.sized(); d.knowsShape(content) {
 				s = &d.read
-				d.readShape(s, content)
+				d.readShape(s, content, inlineOps.get)
 			}
 		}
 		if s == nil || !d.knowsVariables(&in, s) {

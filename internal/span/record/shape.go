@@ -131,13 +131,11 @@ func (e *Encoder) writeShape(i int) {
 	e.shapes = e.appendSlots(e.shapes, s)
 	s.code, s.inline = 0, between(start, len(e.shapes))
 
-	// Most shapes that are rare come only once, and are not worth sending to every shard.
-	seen, fingerprint := &e.seenShapes[s.id>>46], uint16(s.id)|1
-	if s.codable && opCoded && *seen == fingerprint {
+	if e.sight(s.id) && s.codable && opCoded {
 		e.content = append(e.content[:0], e.shapes[start:]...)
 		s.code = e.define(kindShape, e.ofService(s.id), 0).code()
 	}
-	if *seen = fingerprint; s.code != 0 {
+	if s.code != 0 {
 		e.shapes = e.shapes[:start]
 	} else {
 		eachCode(e.shapes[start:], e.batch.use)
@@ -152,7 +150,7 @@ func (e *Encoder) appendOp(dst []byte, at uint32, trace uint8) ([]byte, bool) {
 		e.content = e.batch.appendOp(e.content[:0], e.serviceName, at)
 		if name := borrow(e.batch.bytes(e.batch.names[at].extent())); e.batch.unscreened && redact.Text(name) != name {
 			e.namesSecret = true
-		} else if e.policy.judge(&e.service.ops, hash, 0, trace) == admit {
+		} else if e.policy.judge(&e.service.ops, hash, 0, trace) == admit && (!e.hasManyReaders() || e.sight(hash*odd)) {
 			w = e.define(kindOp, e.ofService(hash), 0)
 		}
 	}
@@ -204,10 +202,10 @@ type shape struct {
 	row   byte
 }
 
-// readShape reads a shape into s, in the memory of its pairs.
-func (d *Dict) readShape(s *shape, content []byte) {
+// readShape reads a shape into s, in the memory of its pairs. spelledOp reads its operation, if that has no code.
+func (d *Dict) readShape(s *shape, content []byte, spelledOp func([]byte) *span.Op) {
 	in := cursor(content)
-	s.row, s.op, s.pairs = byte(in.uvarint()), reference(&in, &d.ops, inlineOps, unknownOp), s.pairs[:0]
+	s.row, s.op, s.pairs = byte(in.uvarint()), reference(&in, &d.ops, spelledOp, unknownOp), s.pairs[:0]
 	s.hash = s.op.Hash + uint64(s.row)
 	for len(in) > 0 && len(s.pairs) < 2*MaxSpanAttributes {
 		ref := in.uvarint()

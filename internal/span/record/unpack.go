@@ -21,6 +21,7 @@ type Unpacker struct {
 	byShape   reuse.Numbers // templates, by a hash of the shape and of what the resource gives to rows
 	moreTags  []uint8       // those that templates have no room for
 	inline    shape
+	op        borrowedOp // of inline
 	form      []span.Value
 	reader    variableReader
 	pending   []uint32    // places in the batch's variables
@@ -241,7 +242,7 @@ func (u *Unpacker) resource(d *Dict, in *cursor) span.Value {
 func (u *Unpacker) template(d *Dict, code uint32, in *cursor, ofResource cursor) uint32 {
 	s := &u.inline
 	if code == 0 {
-		d.readShape(s, in.sized())
+		d.readShape(s, in.sized(), u.op.borrow)
 	} else if s = d.shapes.get(uint64(code)); s == nil {
 		s = unknownShape
 	}
@@ -253,6 +254,9 @@ func (u *Unpacker) template(d *Dict, code uint32, in *cursor, ofResource cursor)
 		}
 	}
 	if int(start) == len(u.templates) {
+		if s.op == &u.op.Op {
+			s.op = inlineOps.get(u.op.content)
+		}
 		u.addTemplate(s, resource)
 	}
 	if code != 0 {
