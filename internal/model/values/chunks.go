@@ -129,6 +129,7 @@ func (o *Owner) Add(chunks [][]byte) error {
 	if o.services == nil {
 		o.begin()
 	}
+	o.shareRoom()
 	r := &o.reader
 	r.Owner, r.chunks, r.segments, o.maybe = o, nil, r.segments[:0], nil
 	r.renew()
@@ -316,9 +317,8 @@ func (r *shardReader) readSpans(counts *codec.Reader) bool {
 		if f == nil || f.service.shed {
 			continue
 		}
-		s, cost := f.service, spanCost(&f.segment)
-		f.spans = int(min(int64(n), max(r.spans.left(s.spans), 0)/cost))
-		r.spans.take(&s.spans, int64(f.spans)*cost)
+		s := f.service
+		f.spans = r.takeSpans(s, &f.segment, n)
 		cells, s.stopped = cells+f.spans*f.width+spareCells, s.stopped || f.spans < n
 	}
 	room := r.cells.Take(cells)

@@ -22,6 +22,9 @@ type Owner struct {
 	// A service that passes its part of words keeps no values. One that passes its part of spans has the rest left out.
 	words, spans allowance
 	interned     int64 // the cost of all keys and values
+	wordBytes    int64 // as in NewOwner
+	shards       int64 // that were added
+	mostScratch  int64 // of any service
 
 	services map[uint64]*logged
 	*memory
@@ -34,10 +37,8 @@ type Owner struct {
 	maybe      []uint64         // a bit for each value's digest, by some of its bits, which spares most looks at byDigest
 }
 
-// NewOwner returns an empty Owner that takes about so much memory for keys and values, and four times that for spans.
-func NewOwner(wordBytes int64) Owner {
-	return Owner{words: allowance{limit: wordBytes}, spans: allowance{limit: 4 * wordBytes}}
-}
+// NewOwner returns an empty Owner that takes about so much memory for keys and values, and four times that for spans. See shareRoom.
+func NewOwner(wordBytes int64) Owner { return Owner{wordBytes: wordBytes} }
 
 // memory is what one Owner value sets to the next.
 type memory struct {
@@ -82,6 +83,7 @@ type logged struct {
 	unshared bool         // some are in no tree, or in one that lacks their shared values
 
 	words, spans int64 // what it has of each allowance
+	scratch      int64 // the part of spans that it needs only while it is counted
 }
 
 func (s *logged) addDigest(pages *reuse.Slab[digested], d digested) {
