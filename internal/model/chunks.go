@@ -71,14 +71,18 @@ func CheckChunk(chunk []byte) (err error) {
 // That much is then not left for the seal.
 func (f *Fitter) Drain(least int, fn func(slot int, part []byte)) {
 	for slot := range f.logs {
-		pending := f.logs[slot].Pending()
-		if slot < Ranges {
-			pending += f.values.Pending(slot)
-		}
-		if pending >= least {
+		if f.Pending(slot) >= least {
 			fn(slot, f.chunk(slot, []byte{0, 0, 0, 0}, []byte{0, 0}))
 		}
 	}
+}
+
+// Pending is about the bytes that a slot has logged since its last chunk.
+func (f *Fitter) Pending(slot int) int {
+	if slot < Ranges {
+		return f.logs[slot].Pending() + f.values.Pending(slot)
+	}
+	return f.logs[slot].Pending()
 }
 
 // chunk empties a slot's logs into a chunk, for Merger.Add. slow and totals are empty except in a window's last chunk.

@@ -66,6 +66,12 @@ func (f *fit) add(slot int) *chunk {
 // seal gives publish the window's chunks, then makes each slot's last one, and begins the next window.
 // So a slot can be merged as soon as all shards have made it.
 func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
+	if slices.Max(f.load) == 0 { // the last window, if it had one, says nothing of which slots are large
+		f.load = make([]int, len(f.chunks))
+		for slot, chunks := range f.chunks {
+			f.load[slot] = f.fitter.Pending(slot) + sizeOf(chunks)
+		}
+	}
 	last := make([]*chunk, len(f.chunks))
 	for slot := range last {
 		last[slot] = f.add(slot)
@@ -75,13 +81,18 @@ func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
 	f.fitter.SealEach(model.LargestFirst(f.load), func(slot int, data []byte) {
 		last[slot].set(f.scratch.Put(data))
 		f.breathe()
-		for _, c := range f.chunks[slot] {
-			load[slot] += c.data.Len()
-		}
+		load[slot] = sizeOf(f.chunks[slot])
 	})
 	f.load = load
 	next.Recycle(f.fitter)
 	f.begin(f.cfg.Schedule.End(f.window), next)
+}
+
+func sizeOf(chunks []*chunk) (bytes int) {
+	for _, c := range chunks {
+		bytes += c.data.Len()
+	}
+	return bytes
 }
 
 func (f *fit) traces(b *span.Batch, counted bool) {
