@@ -28,6 +28,8 @@ type Merger struct {
 	// Parts is what was added, by shard. Offer lets go of the trees, names and values that it has read from them,
 	// and only a plan that coarsens something reads them again. So they may be taken away until Encode asks for them.
 	Parts [][][]byte
+	// StaysLoaded has Offer keep all that until Unload, which spares such a plan the reading. It is many times what Bytes counts.
+	StaysLoaded bool
 
 	cfg      Config
 	err      error // of a part that was half added
@@ -198,13 +200,27 @@ func (m *Merger) Offer() []byte {
 			m.order = append(m.order, s)
 			mine[s.hash] = true
 			m.offerService(s, offerOf(m.offers, s.hash))
-			s.Service = names.Service{Name: name}
+			if !m.StaysLoaded {
+				s.Service = names.Service{Name: name}
+			}
 		}
 	}
-	m.offerValues()
-	m.release()
+	if m.offerValues(); !m.StaysLoaded {
+		m.release()
+	}
 	m.offer = appendOffers(m.offers, func(service uint64) bool { return mine[service] })
 	return m.offer
+}
+
+// Unload lets go of what StaysLoaded has kept.
+func (m *Merger) Unload() {
+	if m.StaysLoaded && m.offer != nil {
+		for name, s := range m.services {
+			s.Service = names.Service{Name: name}
+		}
+		m.release()
+	}
+	m.StaysLoaded = false
 }
 
 func (m *Merger) release() {

@@ -1,8 +1,13 @@
 package merge
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 
+	"tracefold/internal/base/memory"
+	"tracefold/internal/edge/position"
+	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
 )
 
@@ -39,4 +44,39 @@ func TestEachOwnerBeginsWithOneOfTheLargestSlots(t *testing.T) {
 	if got != "xybax" {
 		t.Errorf("the slots, from the largest, are at %s", got)
 	}
+}
+
+// D1575: the slowest nodes fetched and read their slots again for the plan, and the commit waited for that.
+func TestInALargeRegionTheLastSlotOfEachOwnerIsMergedOnce(t *testing.T) {
+	run(t, func(r *region) {
+		list := shard.ChunkList{Window: window}
+		for id := range uint64(manyShards + 1) {
+			list.Shares = append(list.Shares, r.assignment(id+1, 400))
+		}
+		r.up = nil
+		var merges atomic.Int32
+		for i := range model.Ranges {
+			name := fmt.Sprint("owner", i)
+			r.add(name)
+			r.workers[name].Merged, r.up = func() { merges.Add(1) }, append(r.up, name)
+		}
+		file, err := r.within(list, model.Budget{Soft: 1, Hard: 1})
+		if err != nil || model.Check(file, model.Totals{Spans: 400 * (manyShards + 1)}, model.Whole) != nil || merges.Load() != model.Ranges {
+			r.t.Errorf("the slots were merged %d times: %v", merges.Load(), err)
+		}
+	})
+}
+
+// D1570.
+func TestANodeWithoutShardsHoldsMoreChunksInALargeRegion(t *testing.T) {
+	run(t, func(r *region) {
+		n := r.workers["a"]
+		n.memory.Set(2 * n.workingBytes)
+		alone := n.hasRoom()
+		n.View.Current().State = &position.State{Assignments: make([]position.Assignment, 64)}
+		large := n.hasRoom()
+		if n.budget.Open(memory.Windows).Set(1); alone || !large || n.hasRoom() {
+			t.Errorf("it has room: %v in a small region, %v in a large one, and %v once it has a shard", alone, large, n.hasRoom())
+		}
+	})
 }

@@ -11,6 +11,25 @@ import (
 // A slot that has been merged waits for the plan. If its node is short of memory then, the slot's trees and keys wait on the disk.
 // To drop the slot would mean merging it twice, and so delay the commit that frees all other memory.
 
+// unload has the idle slots let go of what they have read from their chunks.
+//
+// A plan that coarsens a slot needs all that again, as every plan does in a region that fills its link. In a region of many shards, the last slot that
+// a node has merged keeps it until another needs the memory, or the node is short of that. So the slowest nodes, which have one slot, read it once.
+func (n *Node) unload() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, m := range n.merged {
+		select {
+		case m.turn <- struct{}{}:
+			if m.slot != nil && m.slot.merger != nil {
+				m.slot.merger.Unload()
+			}
+			<-m.turn
+		default: // it is at work
+		}
+	}
+}
+
 // keep notes the memory of a slot that has just been worked on, and makes room for it. The caller has its turn.
 func (n *Node) keep(m *merged) {
 	if m.waiting.Store(0); m.slot != nil && m.slot.merger != nil {

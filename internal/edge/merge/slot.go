@@ -14,7 +14,7 @@ import (
 // mostTries bounds the search for the services that a slot fails on. It finds two among a thousand.
 const mostTries = 40
 
-// slot is what has been made of one slot's chunks. It keeps none of those.
+// slot is what has been made of one slot's chunks. It keeps none of those once its merger is unloaded.
 type slot struct {
 	cfg           model.Config
 	id            slotID
@@ -72,7 +72,7 @@ func (s *slot) answer(plan []byte, chunks [][][]byte) (out *answer, _ error) {
 func (s *slot) encode(plan []byte, chunks [][][]byte, plain func(uint64) bool) (*answer, error) {
 	if s.merger == nil {
 		s.merger = model.NewMerger(s.cfg)
-		s.merger.CountsOnly = plain
+		s.merger.CountsOnly, s.merger.StaysLoaded = plain, len(chunks) > manyShards
 		for _, ofTenure := range chunks {
 			if err := s.merger.Add(ofTenure...); err != nil {
 				return nil, err

@@ -29,6 +29,8 @@ const (
 	holdingsPath = "/merge/holdings"
 	mostFetches  = 4 // on one node; more would only lengthen the queue that acknowledgements wait in
 	expansion    = 2 // the memory that a slot takes while it is merged, in units of its chunks
+	// A region of over manyShards has about one large slot for each node.
+	manyShards = 32
 	// largePart is the fewest bytes of trees that are worth sending by themselves.
 	largePart = 32 << 10
 	// largeKeys is the fewest bytes of keys that are worth a file, with its syncs and its name in etcd.
@@ -87,6 +89,7 @@ type Node struct {
 	// Fetching ahead has turns of its own, so that a shard that hangs then cannot hold up a merge.
 	fetches, ahead *semaphore.Weighted
 
+	budget *memory.Budget
 	memory *memory.Account // of held, and of the slots at work
 	// Slots are merged side by side only as far as the memory that the node is sure of.
 	working      *semaphore.Weighted
@@ -114,7 +117,7 @@ type merged struct {
 func New(cfg model.Config, p *peer.Node, budget *memory.Budget) *Node {
 	n := &Node{
 		View: position.NewView(), cfg: cfg, peer: p, largePart: largePart, fetches: semaphore.NewWeighted(mostFetches), ahead: semaphore.NewWeighted(mostFetches / 2),
-		held: map[shard.ChunkID][]byte{}, memory: budget.Open(memory.Merge), merged: map[slotID]*merged{},
+		held: map[shard.ChunkID][]byte{}, budget: budget, memory: budget.Open(memory.Merge), merged: map[slotID]*merged{},
 	}
 	n.workingBytes = n.memory.Sure()
 	n.largeKeys = int(min(largeKeys, max(n.workingBytes/2048, 1))) // so that the leader gets little beside its memory
@@ -152,7 +155,9 @@ func (n *Node) Run(ctx context.Context) {
 				followers.Go(func() { n.follow(following, ref, have) })
 			}
 		}
-		n.release(s.State)
+		if n.release(s.State); n.memory.Short() {
+			n.unload()
+		}
 		n.settleKeys(ctx, s.State)
 		return false
 	})
@@ -199,7 +204,13 @@ func (n *Node) follow(ctx context.Context, ref shard.Ref, have shard.Counts) {
 }
 
 // hasRoom reports whether to hold another chunk. Half of the memory is left for merging.
-func (n *Node) hasRoom() bool { return n.memory.Room() > n.memory.Allowed()/2 }
+// A node of a large region that has no shard gets one of the largest slots, and may use for that the memory that shards are sure of.
+func (n *Node) hasRoom() bool {
+	if st, held := n.View.Current().State, n.budget.Held(); st != nil && len(st.Assignments) > manyShards && held[memory.Windows] == 0 {
+		return held[memory.Merge] < 3*n.workingBytes
+	}
+	return n.memory.Room() > n.memory.Allowed()/2
+}
 
 func (n *Node) release(st *position.State) {
 	n.spent.report(st.Next)
@@ -284,6 +295,7 @@ func (n *Node) merge(ctx context.Context, j job, m *merged, s *slot, plan []byte
 			return out, err
 		}
 	}
+	n.unload()
 	m.starved.Store(true)
 	chunks, err := n.gather(ctx, j)
 	m.starved.Store(err != nil)
