@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/model"
 	"tracefold/internal/span/record"
@@ -19,6 +22,8 @@ import (
 
 var (
 	slicesFlag  = flag.String("slices", "", "a file in which BenchmarkWindow keeps its input for the next run")
+	variantFlag = flag.String("variant", string(workload.Reference), "the workload of BenchmarkWindow")
+	seedFlag    = flag.Uint64("workload-seed", 1, "the seed of that workload")
 	profileFlag = flag.String("window-profile", "", "where BenchmarkWindow writes a CPU profile of the window that it times")
 )
 
@@ -41,7 +46,7 @@ func benchSlices(b *testing.B, seconds int) (all [][benchWriters][]byte) {
 		third.Add(p)
 	}
 	requests := 0
-	for batch := range workload.New(workload.Config{Seed: 1, SpansPerSecond: benchRate}).Batches(0, from, from.Add(time.Duration(seconds)*time.Second)) {
+	for batch := range workload.New(workload.Config{Seed: *seedFlag, Variant: workload.Variant(*variantFlag), SpansPerSecond: benchRate}).Batches(0, from, from.Add(time.Duration(seconds)*time.Second)) {
 		for batch.Due.After(from.Add(time.Duration(len(all)+1) * time.Second)) {
 			all = append(all, [benchWriters][]byte{})
 			for w := range frames {
@@ -71,6 +76,24 @@ func check(tb testing.TB, err error) {
 	if err != nil {
 		tb.Fatal(err)
 	}
+}
+
+// logOutput logs a hash of a window's chunks and one of its fingerprints, which show whether two builds make the same of the same slices.
+func logOutput(b *testing.B, chunks [][]*chunk, fingerprints scratch.Content) {
+	var all scratch.Content
+	for _, c := range slices.Concat(chunks...) {
+		all = append(all, c.data)
+	}
+	hash := func(content scratch.Content) uint64 {
+		sum := xxh3.New()
+		for _, piece := range content {
+			data, err := piece.Bytes()
+			check(b, err)
+			_, _ = sum.Write(data)
+		}
+		return sum.Sum64()
+	}
+	b.Logf("chunks %016x, fingerprints %016x", hash(all), hash(fingerprints))
 }
 
 // BenchmarkWindow takes a shard's CPU time from slices to chunks and a file of fingerprints, over its second window.
@@ -120,8 +143,10 @@ func BenchmarkWindow(b *testing.B) {
 				bytes += float64(c.data.Len())
 			}
 			lap("seal")
-			a.index.Seal(a.window).Encode("")
+			file, _ := a.index.Seal(a.window).Encode("")
 			lap("fingerprints")
+			logOutput(b, made, file)
+			last = testenv.ThreadTime()
 			a.open()
 			lap("pass")
 		}
