@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"net/url"
 	"path"
 	"slices"
@@ -71,46 +72,94 @@ func (f *Fitter) fragmentStamp(s *span.Skeleton) stitch.Stamp {
 	return stamp
 }
 
-// signs has those of servers by their resource, and of queries by their form, as a large share of all spans need one.
-// Each is one more than its stitch.ShortSign, or 0 until it is known.
+// signs remembers those of spans, as a large share of all spans need one. Each is one more than its stitch.ShortSign, or 0 until it is known.
 type signs struct {
-	epoch            uint64 // of the catalog
-	servers, queries []uint16
+	epoch   uint64   // of the catalog
+	servers []uint16 // by resource
+	forms   []formSign
 }
 
-// prefetch begins to load the sign of a span that may be a query.
-func (c *signs) prefetch(s *span.Skeleton) {
-	if s.Kind == span.KindClient {
-		prefetch.At(c.queries, int(s.Form))
+// formSign is what is known of the signs of a form's spans, unless those are servers.
+type formSign struct {
+	sign uint16 // of those whose variables below are all opaque
+	// variables has the places of those that bear on the sign, and then zeros. If there are more, the first is manyVariables.
+	variables [2]uint8
+}
+
+const manyVariables = math.MaxUint8
+
+// begin must come before the spans of a batch.
+func (c *signs) begin(b *span.Batch) {
+	if c.epoch != b.Epoch {
+		*c = signs{b.Epoch, c.servers[:0], c.forms[:0]}
+	}
+	c.servers, c.forms = reuse.Extend(c.servers, b.Values()), reuse.Extend(c.forms, b.Forms())
+}
+
+// prefetch begins to load the sign of a span that may need one.
+func (c *signs) prefetch(b *span.Batch, s *span.Skeleton) {
+	if s.Kind == span.KindServer {
+		prefetch.At(c.servers, int(b.Variables[s.First].Value().Number()))
+	} else {
+		prefetch.At(c.forms, int(s.Form))
 	}
 }
 
 // sign is layers.sign, as far as a stamp keeps it.
 func (f *Fitter) sign(s *span.Skeleton) uint64 {
-	b, c := f.batch, &f.signs
-	if c.epoch != b.Epoch {
-		*c = signs{b.Epoch, c.servers[:0], c.queries[:0]}
+	variables := f.batch.Variables[s.First:]
+	known := &f.signs.servers[variables[0].Value().Number()]
+	if s.Kind != span.KindServer {
+		form := &f.signs.forms[s.Form]
+		if *form == (formSign{}) {
+			form.variables = f.signedVariables(s)
+		}
+		for _, at := range form.variables {
+			if at == manyVariables || at > 0 && !variables[at].Opaque() {
+				return f.layers.sign(s)
+			}
+		}
+		known = &form.sign
 	}
-	var known *uint16
+	if *known == 0 {
+		*known = stitch.ShortSign(f.layers.sign(s)) + 1
+	}
+	return uint64(*known - 1)
+}
+
+// signedVariables returns the formSign.variables of a span's form.
+func (f *Fitter) signedVariables(s *span.Skeleton) (places [2]uint8) {
+	keys, at, n := f.layers.signedKeys(s), 0, 0
+	for _, v := range f.batch.Form(s.Form) {
+		if !v.Opaque() {
+			continue
+		}
+		if at++; slices.Contains(keys, f.batch.Pair(v).Key) {
+			if n == len(places) || at >= manyVariables {
+				return [2]uint8{manyVariables}
+			}
+			places[n], n = uint8(at), n+1
+		}
+	}
+	return places
+}
+
+// The attributes that the sign of a consumer, a query and a request are made of.
+var (
+	brokerKeys  = []string{"messaging.system.name", "messaging.system"}
+	libraryKeys = []string{span.KeyScopeName}
+	pathKeys    = append(slices.Clip(urlKeys), "rpc.method")
+)
+
+// signedKeys returns the one of those lists that is for a span. The span is no server.
+func (l *layers) signedKeys(s *span.Skeleton) []string {
 	switch {
-	case s.Kind == span.KindServer:
-		resource := b.Variables[s.First].Value().Number()
-		c.servers = reuse.Extend(c.servers, int(resource)+1)
-		known = &c.servers[resource]
-	case s.Kind == span.KindClient && f.queries(s):
-		c.queries = reuse.Extend(c.queries, int(s.Form)+1)
-		known = &c.queries[s.Form]
-	default:
-		return f.layers.sign(s)
+	case s.Kind == span.KindConsumer:
+		return brokerKeys
+	case l.gist(s).target == call.Database:
+		return libraryKeys
 	}
-	if *known > 0 {
-		return uint64(*known - 1)
-	}
-	sign := stitch.ShortSign(f.layers.sign(s))
-	if s.Kind == span.KindServer || !slices.ContainsFunc(b.Form(s.Form), func(v span.Value) bool { return v.Opaque() && b.Pair(v).Key == span.KeyScopeName }) {
-		*known = sign + 1
-	}
-	return uint64(sign)
+	return pathKeys
 }
 
 // sign returns a hash of what a span's row lacks to tell it from a second layer, or 0: a server's process, a consumer's messaging system,
@@ -121,9 +170,9 @@ func (l *layers) sign(s *span.Skeleton) uint64 {
 	case s.Kind == span.KindServer:
 		return l.batch.Resource(l.batch.Variables[s.First].Value()).Hash | 1<<63
 	case s.Kind == span.KindConsumer:
-		text = spelling.Replace(strings.ToLower(l.text(s, "messaging.system.name", "messaging.system")))
+		text = spelling.Replace(strings.ToLower(l.text(s, brokerKeys...)))
 	case l.gist(s).target == call.Database:
-		text = l.text(s, span.KeyScopeName)
+		text = l.text(s, libraryKeys...)
 	default:
 		text = lastPart(l.path(s))
 	}

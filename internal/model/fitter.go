@@ -206,6 +206,7 @@ func (f *Fitter) Add(b *span.Batch, onCandidate func(span.TraceID, []span.Skelet
 	f.batch = b
 	f.layers.mark(b)
 	f.finder.Begin(b)
+	f.signs.begin(b)
 	f.number()
 	f.noteEnds()
 	f.values.Begin(b, f.all)
@@ -285,7 +286,7 @@ func (f *Fitter) number() {
 		n.Service, n.Row, n.Number, n.Caller, n.Bucket, n.Status = row.service, row.hash, row.number, 0, hist.Fine(s.Duration()), statusOf(s)
 		f.values.Prefetch(b, s, n.Status)
 		f.finder.Prefetch(b, s)
-		f.signs.prefetch(s)
+		f.signs.prefetch(b, s)
 	}
 }
 
