@@ -88,6 +88,11 @@ func (l *layers) mark(b *span.Batch) {
 	for i := range b.Spans {
 		prefetch.At(l.gists, int(b.Spans[i].Row))
 	}
+	for i := range b.Spans {
+		if l.gist(&b.Spans[i]).namespace == 0 {
+			l.learnGist(&b.Spans[i])
+		}
+	}
 	b.Parents = reuse.Extend(b.Parents, len(b.Spans))
 	for i := range b.Traces {
 		t := &b.Traces[i]
@@ -105,6 +110,7 @@ func (l *layers) mark(b *span.Batch) {
 		l.judge()
 		for _, f := range l.findings {
 			b.AddDimension(&l.spans[f.place], span.NewPair(span.DimNested, span.TypeString, f.value))
+			l.learnGist(&l.spans[f.place])
 		}
 	}
 }
@@ -119,21 +125,16 @@ func (l *layers) span(s *span.Skeleton) *call.Span {
 	return l.rows[s.Row]
 }
 
-func (l *layers) gist(s *span.Skeleton) *gist {
-	if int(s.Row) < len(l.gists) && l.gists[s.Row].namespace != 0 {
-		return &l.gists[s.Row]
-	}
-	return l.newGist(s)
-}
+// gist returns that of a span of the batch. mark has made sure that it is known.
+func (l *layers) gist(s *span.Skeleton) *gist { return &l.gists[s.Row] }
 
-func (l *layers) newGist(s *span.Skeleton) *gist {
+func (l *layers) learnGist(s *span.Skeleton) {
 	own := l.span(s)
 	l.gists = reuse.Extend(l.gists, l.batch.Rows())
 	g := &l.gists[s.Row]
 	if g.namespace, g.kind, g.target, g.apart = noNamespace, own.Kind, own.Target, own.Apart; own.Namespace != "" {
 		g.namespace = uint32(xxh3.HashString(own.Namespace)) | 1
 	}
-	return g
 }
 
 func (l *layers) target(i int32) call.Target { return l.gist(&l.spans[i]).target }
