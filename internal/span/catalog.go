@@ -60,6 +60,7 @@ type catalogValue struct {
 	variable Variable // once it has been one
 	text     textPlace
 	place    uint32 // in Catalog.pairs or resources; for a text, that of its opaque pair
+	hash     uint32 // the low bits of a pair's Hash
 	form     uint8
 }
 
@@ -113,7 +114,7 @@ func (c *Catalog) NumberRow(r *Row) uint32 {
 func (c *Catalog) NumberPair(p *Pair) Value {
 	v, hash := c.find(p.Hash, p, p.Value, p.Opaque)
 	if v == 0 {
-		v = c.add(hash, catalogValue{form: isPair, place: uint32(len(c.pairs))}, p.Opaque)
+		v = c.add(hash, catalogValue{form: isPair, place: uint32(len(c.pairs)), hash: uint32(p.Hash)}, p.Opaque)
 		c.pairs, c.bytes = append(c.pairs, p), c.bytes+p.bytes()
 	}
 	return v
@@ -139,7 +140,8 @@ func (c *Catalog) NumberText(opaque Value, value []byte) Value {
 	const pageBytes, textBytes = 64 << 10, 80
 	place := c.values[opaque.Number()].place
 	key := c.pairs[place]
-	v, hash := c.find(PairHash(key.KeyHash, key.Type, value), key, unsafe.String(unsafe.SliceData(value), len(value)), false)
+	own := PairHash(key.KeyHash, key.Type, value)
+	v, hash := c.find(own, key, unsafe.String(unsafe.SliceData(value), len(value)), false)
 	if v != 0 {
 		return v
 	}
@@ -149,7 +151,7 @@ func (c *Catalog) NumberText(opaque Value, value []byte) Value {
 	page := &c.texts[len(c.texts)-1]
 	text := textPlace{uint32(len(c.texts) - 1), uint32(len(*page)), uint32(len(*page) + len(value))}
 	*page, c.bytes = append(*page, value...), c.bytes+textBytes+int64(len(value))
-	return c.add(hash, catalogValue{form: isText, place: place, text: text}, false)
+	return c.add(hash, catalogValue{form: isText, place: place, text: text, hash: uint32(own)}, false)
 }
 
 // NumberResource returns the Value of a resource.
@@ -250,6 +252,9 @@ func (c *Catalog) Pair(v Value) *Pair {
 	}
 	return nil
 }
+
+// ShortHash returns the low bits of the Hash of a value's pair. It takes one cache miss, where Pair takes three.
+func (c *Catalog) ShortHash(v Value) uint32 { return c.values[v.Number()].hash }
 
 // pair returns the key, type and value of a pair or a text.
 func (c *Catalog) pair(entry *catalogValue) Pair {

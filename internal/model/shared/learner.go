@@ -1,6 +1,8 @@
 package shared
 
 import (
+	"slices"
+
 	"tracefold/internal/base/prefetch"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -10,10 +12,19 @@ import (
 type learner struct {
 	traces   uint32
 	examined int // spans, in this window
+	uses     []use
 	// In these, any entry may push out another.
 	lastOf  [1 << 14]lastSeen // by a row and a key
 	inTrace [1 << 16]lastSeen // by a trace and a key that has never come twice at once
 	usedBy  [1 << 13]lastSeen // by value, with some of a trace's hash for it
+}
+
+// use is one attribute of a span that is being examined.
+type use struct {
+	attr
+	variable span.Variable
+	ofRow    uint64 // a hash of the key and the span's row
+	hash     Value
 }
 
 type lastSeen struct {
@@ -21,9 +32,11 @@ type lastSeen struct {
 	value Value
 }
 
+func entryOf(table []lastSeen, hash uint64) *lastSeen { return &table[hash&uint64(len(table)-1)] }
+
 // swap puts a value into a table, and returns the one that it had for the same hash.
 func swap(table []lastSeen, hash uint64, v Value) (last Value, known bool) {
-	entry := &table[hash&uint64(len(table)-1)]
+	entry := entryOf(table, hash)
 	last, known, *entry = entry.value, entry.check == uint32(hash>>32), lastSeen{uint32(hash >> 32), v}
 	return last, known
 }
@@ -53,23 +66,48 @@ func (f *Finder) Learn(b *span.Batch, trace uint64, spans []span.Skeleton, order
 		return
 	}
 	order = order[:min(len(order), mostSpans)]
-	// A row's keys lie side by side in lastOf, so that they take few cache lines.
-	rowHash := func(i int32) uint64 { return b.Row(spans[i].Row).Hash }
-	for _, i := range order {
-		prefetch.At(b.Form(spans[i].Form), 0)
-		for k := 0; k < min(len(f.keys), 64); k += 8 {
-			prefetch.At(f.lastOf[:], int(rowHash(i)%uint64(len(f.lastOf)))+k)
+	f.examined += len(order)
+	for some := range slices.Chunk(order, 16) {
+		for _, u := range f.usesOf(b, spans, some) {
+			if u.hash != 0 {
+				f.observe(&f.keys[u.key], u.hash, trace, u.ofRow)
+			}
 		}
 	}
-	for _, i := range order {
-		f.examined++
-		row := rowHash(i)
+}
+
+// usesOf returns the attributes of the spans at some places, and begins to load what observe will need for them.
+// Few traces are examined, so little of that is in the cache. Each step is a loop of its own, so that its misses overlap.
+func (f *Finder) usesOf(b *span.Batch, spans []span.Skeleton, places []int32) []use {
+	for _, i := range places {
+		prefetch.At(b.Form(spans[i].Form), 0)
+		prefetch.Of(b.Row(spans[i].Row))
+	}
+	for _, i := range places {
+		for _, v := range b.Form(spans[i].Form) {
+			prefetch.At(f.known, int(v.Number()))
+		}
+	}
+	f.uses = f.uses[:0]
+	for _, i := range places {
+		row := b.Row(spans[i].Row).Hash
 		f.each(b, &spans[i], func(a attr, variable span.Variable) {
-			if v := hashOf(b, a, variable); v != 0 {
-				f.observe(&f.keys[a.key], v, trace, row+uint64(a.key))
+			// A row's keys lie side by side in lastOf, so that they take few cache lines.
+			f.uses = append(f.uses, use{attr: a, variable: variable, ofRow: row + uint64(a.key)})
+			if !a.value.Opaque() {
+				b.PrefetchValue(a.value)
+			} else if !variable.Opaque() && !variable.Value().Spelled() {
+				b.PrefetchValue(variable.Value())
 			}
 		})
 	}
+	for i := range f.uses {
+		u := &f.uses[i]
+		u.hash = hashOf(b, u.attr, u.variable)
+		prefetch.Of(entryOf(f.lastOf[:], u.ofRow))
+		prefetch.Of(entryOf(f.usedBy[:], stitch.Mix(uint64(u.hash))))
+	}
+	return f.uses
 }
 
 // observe takes one use of a key. ofRow is a hash of the key and the span's row.
@@ -151,13 +189,13 @@ func (f *Finder) each(b *span.Batch, s *span.Skeleton, fn func(attr, span.Variab
 func hashOf(b *span.Batch, a attr, variable span.Variable) Value {
 	switch v := variable.Value(); {
 	case !a.value.Opaque():
-		return ValueOf(b.Pair(a.value).Hash)
+		return ValueOf(uint64(b.ShortHash(a.value)))
 	case variable.Opaque():
 		return Value(b.Digest(variable))
 	case v.Spelled():
 		return spelledValue(b, a.value, v)
 	default:
-		return ValueOf(b.Pair(v).Hash)
+		return ValueOf(uint64(b.ShortHash(v)))
 	}
 }
 
