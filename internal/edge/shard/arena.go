@@ -63,8 +63,8 @@ type cell [cellBytes]byte
 // for the collector to follow, and growth copies nothing.
 type arena struct {
 	cells allocator
-	slabs []*[slabCells]cell
-	next  []int32 // by cell; apart from the cells, so that following a chain waits for none of them
+	slabs [][]cell // not pointers to arrays, whose checks for nil would each load a slab's first cell
+	next  []int32  // by cell; apart from the cells, so that following a chain waits for none of them
 }
 
 // chain is one string in an arena. The zero value is empty.
@@ -79,9 +79,10 @@ func (a *arena) prefetchEnd(c chain, bytes int) {
 		prefetch.At(a.next, int(c.tail))
 	}
 	if at > 0 {
-		prefetch.At(a.at(c.tail)[:], at)
-		prefetch.At(a.at(c.tail)[:], min(at+prefetch.LineBytes, cellBytes-1))
-		prefetch.At(a.at(c.tail)[:], min(at+bytes, cellBytes-1))
+		tail := a.at(c.tail)
+		prefetch.Of(&tail[at])
+		prefetch.Of(&tail[min(at+prefetch.LineBytes, cellBytes-1)])
+		prefetch.Of(&tail[min(at+bytes, cellBytes-1)])
 	}
 }
 
@@ -106,7 +107,7 @@ func (a *arena) append(c *chain, b []byte) {
 func (a *arena) grow(c *chain) {
 	i := a.cells.take()
 	if slabs := (a.cells.limit() + slabCells - 1) / slabCells; slabs > len(a.slabs) {
-		a.slabs, a.next = append(a.slabs, new([slabCells]cell)), reuse.Extend(a.next, slabs*slabCells)
+		a.slabs, a.next = append(a.slabs, make([]cell, slabCells)), reuse.Extend(a.next, slabs*slabCells)
 	} else if slabs < len(a.slabs) {
 		a.slabs = slices.Delete(a.slabs, slabs, len(a.slabs))
 	}
@@ -120,6 +121,22 @@ func (a *arena) grow(c *chain) {
 		a.next[c.tail] = i
 	}
 	c.tail = i
+}
+
+// warmLinks loads the links of some chains, which it uses up. It takes a step in each at a time, so that the waits for memory overlap.
+func (a *arena) warmLinks(chains []chain) {
+	for len(chains) > 1 {
+		for _, c := range chains {
+			prefetch.At(a.next, int(c.head))
+		}
+		longer := chains[:0]
+		for _, c := range chains {
+			if c.size > 2*cellBytes {
+				longer = append(longer, chain{head: a.next[c.head], size: c.size - cellBytes})
+			}
+		}
+		chains = longer
+	}
 }
 
 // appendCells appends the cells of a chain.

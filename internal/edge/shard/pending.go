@@ -50,6 +50,7 @@ type pending struct {
 	content []byte  // of those
 	hashes  []uint32
 	warming []int32
+	ahead   [64]chain
 }
 
 // source is what some runs have in common.
@@ -187,22 +188,18 @@ func (p *pending) unuse(s *source) {
 
 // load copies the first few of some traces, which are valid until the next call, and returns the others. A slot may be listed twice, or be free.
 func (p *pending) load(slots []int32) (loaded []loadedTrace, rest []int32) {
-	const ahead = 24
-	for _, slot := range slots[:min(len(slots), ahead)] {
-		prefetch.At(p.traces, int(slot))
-	}
 	p.loads = max(p.loads+1, 1) // a new trace has 0
 	p.loaded, p.cells = p.loaded[:0], p.cells[:0]
 	for rest = slots; len(rest) > 0 && len(p.cells) < loadBytes/cellBytes; rest = rest[1:] {
+		if len(rest)%len(p.ahead) == 0 {
+			p.warmTraces(rest)
+		}
 		if t := &p.traces[rest[0]]; t.last != 0 && t.loads != p.loads {
 			from := len(p.cells)
 			t.loads, p.cells = p.loads, p.arena.appendCells(p.cells, t.runs)
 			p.loaded = append(p.loaded, loadedTrace{slot: rest[0], cells: p.cells[from:]})
 			prefetch.At(p.index, p.home(t.hash))
 		}
-	}
-	for _, slot := range rest[:min(len(rest), ahead/3)] { // for the next call
-		prefetch.At(p.arena.next, int(p.traces[slot].runs.head))
 	}
 	if cap(p.content) > 4*loadBytes {
 		p.content = nil // of a giant trace
@@ -214,6 +211,14 @@ func (p *pending) load(slots []int32) (loaded []loadedTrace, rest []int32) {
 		t.runs, at = p.content[at:][:p.traces[t.slot].runs.size], at+len(t.cells)*cellBytes
 	}
 	return p.loaded, rest
+}
+
+// warmTraces loads what load will need to list the cells of the next len(p.ahead) traces.
+func (p *pending) warmTraces(slots []int32) {
+	for i, slot := range slots[:len(p.ahead)] {
+		p.ahead[i] = p.traces[slot].runs
+	}
+	p.arena.warmLinks(p.ahead[:])
 }
 
 // remove drops a loaded trace. Its runs' sources are left to unuse.
