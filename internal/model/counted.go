@@ -82,7 +82,7 @@ func (f *Fitter) countTrace(spans []span.Skeleton, parents []int32, linked bool)
 				}
 			})
 		}
-		f.timelines.add(row.service, key.Window, s.End, key.Status == span.StatusError, request)
+		f.timelines.add(row, key.Window, s.End, key.Status == span.StatusError, request)
 		bucket, parent := hist.Fine(s.Duration()), flat.Top(s.Parent != 0)
 		if !is.needed && c.add(key, s.Parent == 0, is.loose, bucket) {
 			continue

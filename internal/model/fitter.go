@@ -106,10 +106,10 @@ type Fitter struct {
 	nodes     []values.Node
 }
 
-// sentRow is the row that one of a catalog's was last counted under.
+// sentRow is the row that one of a catalog's was last counted under. Two fill a cache line.
 type sentRow struct {
 	hash, service uint64
-	number        uint32
+	number, place uint32 // the second is its service's
 	window        uint16 // Fitter.serial
 	own           bool   // the row is not folded
 }
@@ -267,7 +267,7 @@ func (f *Fitter) numberRows() {
 		if row.window = f.serial; s.Flags&span.BadClock != 0 {
 			f.names.Service(row.number).Marks |= markBadClock
 		}
-		f.timelines.prefetch(row.service)
+		f.timelines.prefetch(row)
 	}
 	for i := range b.Spans { // apart, so that its cache misses overlap
 		f.names.Count(f.sent[b.Spans[i].Row].number)
@@ -303,7 +303,7 @@ func (f *Fitter) admit(row *span.Row) sentRow {
 	ref := &f.names.Entries[n].Ref
 	f.atHand = 0
 	f.makeRoom()
-	return sentRow{hash: ref.Row, service: ref.Service, number: n, own: ref.Row == row.Hash}
+	return sentRow{hash: ref.Row, service: ref.Service, number: n, place: f.names.ServicePlace(n), own: ref.Row == row.Hash}
 }
 
 // makeRoom gives each entry of names its place in the Fitter's own tables.

@@ -186,10 +186,11 @@ func decodeTimeline(block []byte, window time.Duration, usage entropy.Usage) (t 
 
 // timelines counts the spans of all of a shard's services.
 type timelines struct {
+	// latest has the spans that are not in counts yet, by their service's place and their tick. It is small enough to stay in the cache,
+	// and comes first so that it begins a cache line.
+	latest [1 << latestBits]latestCount
 	places reuse.Numbers // in counts, plus one
 	counts []serviceCount
-	// latest has the spans that are not in counts yet, by a hash of their key. It is small enough to stay in the cache.
-	latest [1 << latestBits]latestCount
 }
 
 const latestBits = 14
@@ -211,11 +212,11 @@ func newTimelines() *timelines {
 	return t
 }
 
-// add counts a span of a service, given its window and its end.
-func (t *timelines) add(service uint64, window, end int64, failed, request bool) {
-	at := moment{window, windowOf(end, Tick)}
+// add counts a span of a row's service, given its window and its end.
+func (t *timelines) add(row *sentRow, window, end int64, failed, request bool) {
+	service, at := row.service, moment{window, windowOf(end, Tick)}
 	key := service + uint64(at.number())*0xd1342543de82ef95
-	c := &t.latest[service>>(64-latestBits)^uint64(at.tick)%4] // a service's last ticks share a cache line
+	c := t.latestOf(row, at.tick)
 	if c.key != key || c.place == 0 {
 		t.flush(c)
 		if c.key, c.place = key, t.places.Add(key, uint32(len(t.counts))+1); int(c.place) > len(t.counts) {
@@ -227,8 +228,13 @@ func (t *timelines) add(service uint64, window, end int64, failed, request bool)
 	}
 }
 
-// prefetch begins to load what add will need for a service.
-func (t *timelines) prefetch(service uint64) { prefetch.Of(&t.latest[service>>(64-latestBits)]) }
+// latestOf returns the place in latest for a row's service. Its last four ticks share a cache line.
+func (t *timelines) latestOf(row *sentRow, tick int64) *latestCount {
+	return &t.latest[(4*row.place+uint32(tick)%4)%(1<<latestBits)]
+}
+
+// prefetch begins to load what add will need for a row.
+func (t *timelines) prefetch(row *sentRow) { prefetch.Of(t.latestOf(row, 0)) }
 
 // flush moves some of latest to counts.
 func (t *timelines) flush(c *latestCount) {
@@ -250,7 +256,7 @@ func (f *Fitter) countMoments(spans []span.Skeleton) {
 			above = f.servings[p]
 		}
 		f.servings[i] = above.With(own)
-		f.timelines.add(node.Service, f.windows[i], spans[i].End, node.Status == span.StatusError, own.Kind.Serves() && !above.Nests(own))
+		f.timelines.add(&f.sent[spans[i].Row], f.windows[i], spans[i].End, node.Status == span.StatusError, own.Kind.Serves() && !above.Nests(own))
 	}
 }
 

@@ -169,6 +169,9 @@ func (t *Table) Prefetch(entry uint32) {
 // Service returns the service of an entry that the window has.
 func (t *Table) Service(entry uint32) *Owner { return t.owners[t.Entries[entry].service] }
 
+// ServicePlace returns a number for that service. Those are small, and last as long as the Epoch.
+func (t *Table) ServicePlace(entry uint32) uint32 { return t.Entries[entry].service }
+
 // Count counts a span under an entry.
 func (t *Table) Count(entry uint32) { t.counts[entry]++ }
 
