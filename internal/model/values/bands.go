@@ -39,15 +39,13 @@ func (b *builder) band(c *Class, s *spans) {
 		causes := b.bySpan
 		for _, col := range s.varying {
 			if of := t.columns[col.column].causes; b.causal>>col.column&1 == 1 && slices.Contains(f.columns, col.column) {
-				for at, v := range col.values {
+				for at, v := range col.values[:len(causes)] {
 					causes[at] |= uint32(of[v])
 				}
 			}
 		}
 		f.quotas = b.counts.Zeroed(len(c.bands) * len(f.subsets))
-		for at, bucket := range s.buckets {
-			f.quotas[int(places[bucket-least])*len(f.subsets)+int(b.subsetOf[causes[at]])]++
-		}
+		countQuotas(f.quotas, len(f.subsets), s.buckets, least, places, causes, &b.subsetOf)
 		for band := range c.bands {
 			for p, n := range f.band(band) {
 				b.addDuration(f.subsets[p].causes, c.bands[band].from, n)
@@ -59,6 +57,16 @@ func (b *builder) band(c *Class, s *spans) {
 	}
 	if places == nil {
 		c.bands = b.bands.Clone([]band{{0, uint32(len(s.buckets))}})
+	}
+}
+
+// countQuotas counts spans by band and subset. places has the band of each bucket from the least on.
+//
+//go:noinline
+func countQuotas(quotas []uint32, subsets int, buckets []uint16, least uint16, places, causes []uint32, subsetOf *[1 << maxCauses]uint16) {
+	causes = causes[:len(buckets)]
+	for at, bucket := range buckets {
+		quotas[int(places[bucket-least])*subsets+int(subsetOf[causes[at]%(1<<maxCauses)])]++
 	}
 }
 
@@ -88,18 +96,22 @@ func (b *builder) addDuration(causes, bucket uint16, n uint32) {
 	}
 }
 
-// percentile returns the bucket of a nearest-rank percentile, and false if there are no spans.
-func percentile(counts *[buckets]uint32, percent uint64) (uint16, bool) {
-	var total, below uint64
-	for _, n := range counts {
-		total += uint64(n)
-	}
+// ranked has, for each bucket, the spans in it and in those before it.
+type ranked [buckets]uint64
+
+func (r *ranked) of(counts *[buckets]uint32) {
+	var below uint64
 	for bucket, n := range counts {
-		if below += uint64(n); n > 0 && 100*below >= percent*total {
-			return uint16(bucket), true
-		}
+		below += uint64(n)
+		r[bucket] = below
 	}
-	return 0, false
+}
+
+// percentile returns the bucket of a nearest-rank percentile, and false if there are no spans.
+func (r *ranked) percentile(percent uint64) (uint16, bool) {
+	total := r[buckets-1]
+	bucket, _ := slices.BinarySearch(r[:], (percent*total+99)/100)
+	return uint16(bucket), total > 0
 }
 
 // percents are the percentiles of a cause that keep their buckets.
@@ -112,6 +124,9 @@ func (b *builder) widenBands() {
 	var tails [buckets + 1]uint16 // those of them that are shared, and whose p99 that edge decides
 	for i := range t.causes {
 		c := &t.causes[i]
+		var ranks [2]ranked
+		ranks[0].of(&b.durations[i][0])
+		ranks[1].of(&b.durations[i][1])
 		// A span that is aimed at a band tends to get its nearest duration, so a wide band would make the cause seem slighter.
 		k := b.found[i].key
 		width := 1 << scale >> bit((k.shared || k.resource) && t.isChief(i))
@@ -119,20 +134,20 @@ func (b *builder) widenBands() {
 			edges[bucket] |= 1 << i
 		}
 		for j := 0; j < 2*len(percents) && len(c.pairs) == 1; j++ {
-			if bucket, ok := percentile(&b.durations[i][j%2], percents[j/2]); ok {
+			if bucket, ok := ranks[j%2].percentile(percents[j/2]); ok {
 				edges[bucket] |= 1 << i
 				edges[bucket+1] |= 1 << i
 			}
 		}
-		all, _ := percentile(&b.durations[i][0], 99)
-		servers, ok := percentile(&b.durations[i][1], 99)
+		all, _ := ranks[0].percentile(99)
+		servers, ok := ranks[1].percentile(99)
 		if c.tails = [2]uint16{all, all}; ok {
 			c.tails = [2]uint16{min(all, servers), max(all, servers)}
 		}
 		for j := 0; j < 4 && (k.shared || k.resource); j++ {
 			tails[int(c.tails[j/2])+j%2] |= 1 << i
 		}
-		if high, _ := percentile(&b.durations[i][0], 95); c.reported() {
+		if high, _ := ranks[0].percentile(95); c.reported() {
 			for bucket, n := range b.durations[i][0] {
 				if last := len(c.durations) - 1; n > 0 && last >= 0 && uint16(bucket) <= high {
 					c.durations[last] = band{uint16(bucket), c.durations[last].n + n}
@@ -169,15 +184,20 @@ func (c *Class) widen(edges, tails *[buckets + 1]uint16) {
 				c.bands[last].n += c.bands[next].n
 			}
 			for _, f := range banded {
+				to, kept := f.band(last), uint32(bit(!fresh))
 				for p, n := range f.band(next) {
-					f.band(last)[p] = f.band(last)[p]*uint32(bit(!fresh)) + n
+					to[p] = to[p]*kept + n
 				}
 			}
 		}
 		c.bands = c.bands[:last+1]
 	}
-	merge(func(last, next int) bool {
-		for at := c.bands[next].from; at > c.bands[last].from; at-- {
+	from := c.bands[0].from
+	merge(func(_, next int) bool {
+		// There is no edge between the last band's start and the bucket that was added to it last.
+		searched := from
+		from = c.bands[next].from
+		for at := from; at > searched; at-- {
 			if edges[at]&causes != 0 {
 				c.bands[next].from = at
 				return true

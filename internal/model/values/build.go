@@ -135,7 +135,6 @@ func (f *filler) fill(r *row) *spans {
 	f.n, f.spans = r.spans, spans{fixed: f.fixed[:0], varying: f.varying[:0], buckets: reuse.Resize(f.buckets, r.spans), moments: reuse.Resize(f.moments, r.spans), callers: f.room.Take(r.spans), traces: r.traces, derived: f.mayDerive}
 	from := 0
 	for _, s := range r.segments {
-		const stretch = 1 << 12 // which bounds bundled
 		for part := *s; len(part.cells) > 0 && !f.trees.full(); part.cells = part.cells[part.spans*s.width:] {
 			part.spans = min(len(part.cells)/s.width, stretch)
 			f.add(&part, from)
@@ -174,11 +173,7 @@ func (f *filler) open(column uint32) []uint32 {
 }
 
 func (f *filler) add(s *segment, from int) {
-	buckets, callers := f.buckets[from:][:s.spans], f.callers[from:][:s.spans]
-	for i := range buckets {
-		buckets[i], callers[i] = uint16(s.cells[i*s.width+headCell]%newTraceOfRow), s.cells[i*s.width+callerCell]
-		f.moments[from+i] = momentIn(s.cells[i*s.width+headCell])
-	}
+	splitHeads(f.buckets[from:][:s.spans], f.moments[from:], f.callers[from:], s.cells, s.width)
 	f.addCells(s, resourceColumn, resourceCell, from)
 	var inTrees, seen uint64 = 1 << resourceColumn, 0
 	for _, a := range s.attrs {
@@ -223,6 +218,14 @@ func (f *filler) add(s *segment, from int) {
 	f.bundled = f.bundled[:0]
 }
 
+func splitHeads(buckets []uint16, moments []Moment, callers, cells []uint32, width int) {
+	moments, callers = moments[:len(buckets)], callers[:len(buckets)]
+	for i := range buckets {
+		caller, head := cells[i*width+callerCell], cells[i*width+headCell]
+		buckets[i], moments[i], callers[i] = uint16(head%newTraceOfRow), momentIn(head), caller
+	}
+}
+
 // addSame gives n spans one value.
 func (f *filler) addSame(c tuple, from, n int) {
 	if same := &f.same[c.column]; f.cells[c.column] == nil && int(same.spans) == from && (from == 0 || same.value == c.value) {
@@ -237,10 +240,19 @@ func (f *filler) addSame(c tuple, from, n int) {
 
 // addCells gives a segment's spans their values of a column.
 func (f *filler) addCells(s *segment, column uint32, cell uint16, from int) {
-	ids, tuples, width, cells := s.cells[cell:], f.tuples, s.width, f.open(column)[from:][:s.spans]
+	translate(f.open(column)[from:][:s.spans], s.cells[cell:], s.width, f.tuples, column)
+}
+
+// translate sets each cell to the value in a column of every stride-th id. Inlined, its loop would not have the registers that it needs.
+//
+//go:noinline
+func translate(cells, ids []uint32, stride int, tuples []tuple, column uint32) {
+	at := 0
 	for i := range cells {
-		c := tuples[ids[i*width]]
-		cells[i] = c.value & -uint32(bit(c.column == column)) // only a damaged chunk has another's
+		c := &tuples[ids[at]]
+		if cells[i], at = c.value, at+stride; c.column != column { // only in a damaged chunk
+			cells[i] = absent
+		}
 	}
 }
 

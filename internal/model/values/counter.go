@@ -13,6 +13,8 @@ type counter struct {
 	seen    reuse.Numbers
 	byKey   [1 << keyBits]uint32 // all zero between uses, like present
 	present [1 << keyBits / 64]uint64
+	parts   [4][256]uint32  // likewise; see addKeys
+	marks   [1 << 13]uint64 // see surelyMore
 }
 
 // keyBits is the most bits of a combination that is its own place in a table.
@@ -75,9 +77,7 @@ func (c *counter) countKeys(keys []uint32, size int) group {
 	room := c.room.Take(2 * most)
 	found, counts := room[:most], room[most:]
 	if len(keys) >= size {
-		for _, key := range keys {
-			c.byKey[uint16(key)]++
-		}
+		c.addKeys(keys, size)
 		for key, count := range c.byKey[:size] {
 			found[n], counts[n], c.byKey[key] = uint32(key), count, 0
 			n += bit(count > 0)
@@ -98,22 +98,51 @@ func (c *counter) countKeys(keys []uint32, size int) group {
 	return group{counts: counts[:n], keys: found[:n]}
 }
 
+// addKeys adds to byKey some keys that are below size.
+func (c *counter) addKeys(keys []uint32, size int) {
+	// Each count must wait for the last of its key, so the counts of a few keys are made in four parts.
+	if parts := &c.parts; size <= 256 && len(keys) >= 16*size {
+		for ; len(keys) > 4; keys = keys[4:] {
+			parts[0][uint8(keys[0])]++
+			parts[1][uint8(keys[1])]++
+			parts[2][uint8(keys[2])]++
+			parts[3][uint8(keys[3])]++
+		}
+		for key := range size {
+			c.byKey[key] = parts[0][key] + parts[1][key] + parts[2][key] + parts[3][key]
+			parts[0][key], parts[1][key], parts[2][key], parts[3][key] = 0, 0, 0, 0
+		}
+	}
+	for _, key := range keys {
+		c.byKey[uint16(key)]++
+	}
+}
+
 // pairs is distinct for two columns whose values are below some bounds. Most such pairs need no hash.
 func (c *counter) pairs(left, right []uint32, leftBound, rightBound, limit int) group {
 	if leftBound*rightBound > len(c.byKey) {
 		return c.distinct([][]uint32{left, right}, limit)
 	}
-	key := func(i uint32) uint16 { return uint16(left[i]*uint32(rightBound) + right[i]) }
-	firsts, n := c.room.Take(min(len(left), leftBound*rightBound)+1), 0
-	for i := range uint32(len(left)) {
-		count := &c.byKey[key(i)]
-		firsts[n] = i
+	right, stride := right[:len(left)], uint32(rightBound)
+	firsts, n, i := c.room.Take(min(len(left), leftBound*rightBound)+1), 0, 0
+	for ; i < min(len(left), 64); i++ { // among which new pairs are too many for a branch
+		count := &c.byKey[uint16(left[i]*stride+right[i])]
+		firsts[n] = uint32(i)
 		n += bit(*count == 0)
 		*count++
 	}
+	for ; i < len(left); i++ {
+		count := &c.byKey[uint16(left[i]*stride+right[i])]
+		if *count++; *count == 1 {
+			if firsts[n], n = uint32(i), n+1; n > limit {
+				break
+			}
+		}
+	}
 	g := group{counts: c.room.Take(n), firsts: firsts[:n]}
 	for at, i := range g.firsts {
-		g.counts[at], c.byKey[key(i)] = c.byKey[key(i)], 0
+		key := uint16(left[i]*stride + right[i])
+		g.counts[at], c.byKey[key] = c.byKey[key], 0
 	}
 	if n > limit {
 		return group{}
@@ -121,8 +150,52 @@ func (c *counter) pairs(left, right []uint32, leftBound, rightBound, limit int) 
 	return g
 }
 
+// hashRows hashes the combinations of some columns in so many spans from one on.
+func hashRows(hashes []uint64, columns [][]uint32, from int) {
+	const factor = 0xd1342543de82ef95
+	clear(hashes)
+	for ; len(columns) > 1; columns = columns[2:] {
+		first, second := columns[0][from:][:len(hashes)], columns[1][from:][:len(hashes)]
+		for i := range hashes {
+			hashes[i] = bits.RotateLeft64((hashes[i]^(uint64(first[i])|uint64(second[i])<<32))*factor+1, 29)
+		}
+	}
+	for _, values := range columns {
+		for i, v := range values[from:][:len(hashes)] {
+			hashes[i] = bits.RotateLeft64((hashes[i]^uint64(v))*factor+1, 29)
+		}
+	}
+}
+
+// surelyMore reports whether the first spans show that some columns have more than limit combinations. That is the usual
+// outcome for many columns, and counting the bits that their hashes set takes far less than a table of them does.
+func (c *counter) surelyMore(columns [][]uint32, limit int) bool {
+	n := min(len(columns[0]), 2*limit+8)
+	if n <= limit || limit >= len(c.marks) {
+		return false
+	}
+	size := bits.Len(uint(limit)) + 3
+	marks, found := c.marks[:(1<<size+63)/64], 0
+	clear(marks)
+	var room [128]uint64
+	for from := 0; from < n && found <= limit && 2*found >= from; { // or else they repeat too often to be many
+		hashes := room[:min(n-from, len(room), max(limit+1-found, 8))]
+		hashRows(hashes, columns, from)
+		for _, hash := range hashes {
+			at := hash * 0x9e3779b97f4a7c15 >> ((64 - size) & 63)
+			found += int(^marks[at/64] >> (at % 64) & 1)
+			marks[at/64] |= 1 << (at % 64)
+		}
+		from += len(hashes)
+	}
+	return found > limit
+}
+
 // distinct counts the combinations of any columns by their hashes. It gives up as soon as they are more than limit.
 func (c *counter) distinct(columns [][]uint32, limit int) group {
+	if c.surelyMore(columns, limit) {
+		return group{}
+	}
 	n := len(columns[0])
 	most := min(n, limit)
 	g := group{counts: c.room.Take(most)[:0], firsts: c.room.Take(most)[:0]}
@@ -130,12 +203,7 @@ func (c *counter) distinct(columns [][]uint32, limit int) group {
 	c.seen.Reset(min(most, 4*len(room)))
 	for from := 0; from < n; {
 		hashes := room[:min(n-from, len(room), max(limit+1-g.size(), 8))]
-		clear(hashes)
-		for _, values := range columns {
-			for i, v := range values[from:][:len(hashes)] {
-				hashes[i] = bits.RotateLeft64((hashes[i]^uint64(v))*0xd1342543de82ef95+1, 29)
-			}
-		}
+		hashRows(hashes, columns, from)
 		for i, hash := range hashes {
 			at := int(c.seen.Add(hash, uint32(g.size()+1))) - 1
 			if at == g.size() {

@@ -1,6 +1,7 @@
 package values
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,5 +21,32 @@ func TestPairsAreCountedAsAnyCombinations(t *testing.T) {
 			t.Fatalf("%d pairs below %v, of which %d may differ: got %v, want %v", n, bounds, limit, got, want)
 		}
 		c.room.Reset()
+	}
+}
+
+// The counter gives up early where it can, which must never be while the combinations are within the limit.
+func TestCombinationsAreCountedUpToTheirLimit(t *testing.T) {
+	c, random := new(counter), rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		n, table := 1+random.IntN(1<<random.IntN(13)), new(Table)
+		cols, want := make([]cells, 1+random.IntN(5)), map[[5]uint32]uint32{}
+		for j := range cols {
+			cols[j], table.columns = cells{j, make([]uint32, n)}, append(table.columns, column{values: make([][]uint32, 2+random.IntN(1<<random.IntN(9)))})
+		}
+		for i := range n {
+			var tuple [5]uint32
+			for j, col := range cols {
+				tuple[j] = uint32(random.IntN(len(table.columns[j].values)))
+				col.values[i] = tuple[j]
+			}
+			want[tuple]++
+		}
+		for _, limit := range []int{len(want), len(want) - 1, len(want) / 2, n} {
+			got := slices.Sorted(slices.Values(c.group(table, cols, 1<<len(cols)-1, limit).counts))
+			if limit < len(want) && len(got) > 0 || limit >= len(want) && !slices.Equal(got, slices.Sorted(maps.Values(want))) {
+				t.Fatalf("%d spans have %d combinations, of which %d may differ: got %d", n, len(want), limit, len(got))
+			}
+			c.room.Reset()
+		}
 	}
 }

@@ -2,6 +2,7 @@ package values
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -31,6 +32,10 @@ type joiner struct {
 	met         [1 << 16]uint16             // all zero between uses
 	subsetOf    [1 << maxCauses]uint16
 	someSubsets []subset
+	part        spans    // of one caller
+	ofCaller    []uint32 // see numberCallers
+	places      []uint32 // see sample
+	sampledOf   int
 }
 
 // tie is what a service's classes so far have shown of two columns.
@@ -46,33 +51,43 @@ func (j *joiner) sample(values []uint32) []uint32 {
 	if n <= 96+n/64 {
 		return values
 	}
-	out := j.room.Take(min(96+n/64, 2048))
-	step := uint64(n) << 16 / uint64(len(out))
-	for i := range out {
-		out[i] = values[(uint64(i)*step+stitch.Mix(uint64(i))%(step-1<<16+1))>>16]
+	if n != j.sampledOf { // all columns of a class have the same places
+		j.places, j.sampledOf = reuse.Resize(j.places, min(96+n/64, 2048)), n
+		step := uint64(n) << 16 / uint64(len(j.places))
+		for i := range j.places {
+			j.places[i] = uint32((uint64(i)*step + stitch.Mix(uint64(i))%(step-1<<16+1)) >> 16)
+		}
+	}
+	out := j.room.Take(len(j.places))
+	for i, at := range j.places {
+		out[i] = values[at]
 	}
 	return out
 }
 
 // dependence is the share of spans that would get a combination that never came, if two samples
 // were assigned apart, beyond what the sample is too small to show. It is 0 unless that is sure.
-func (j *joiner) dependence(a, b []uint32, sizeOfB int) float64 {
+func (j *joiner) dependence(a, b []uint32, sizeOfA, sizeOfB int) float64 {
 	stride, n := uint32(sizeOfB|1), len(a)
-	once, never := 0, 0
-	b = b[:n]
+	once, never, half, b := 0, 0, n/2, b[:n]
+	met := &j.met
 	for i := range a {
-		count := &j.met[uint16(a[i]*stride+b[i])]
+		count := &met[uint16(a[i]*stride+b[i])]
 		once += bit(*count == 0) - bit(*count == 1)
 		*count++
 	}
-	for i, other := range b[n/2:] {
-		never += bit(j.met[uint16(a[i]*stride+other)] == 0)
+	for i, other := range b[half:] {
+		never += bit(met[uint16(a[i]*stride+other)] == 0)
 	}
-	for i, other := range b[:n/2] {
-		never += bit(j.met[uint16(a[n-n/2+i]*stride+other)] == 0)
+	for i, v := range a[n-half:] {
+		never += bit(met[uint16(v*stride+b[i])] == 0)
 	}
-	for i := range a {
-		j.met[uint16(a[i]*stride+b[i])] = 0
+	if most := int(min(uint64(sizeOfA)*uint64(stride)+1, uint64(len(met)))); most <= 32*n {
+		clear(met[:most])
+	} else {
+		for i := range a {
+			met[uint16(a[i]*stride+b[i])] = 0
+		}
 	}
 	if float64(never-once) < 2+2*math.Sqrt(float64(once)*float64(n-once+n/8)/float64(n)) {
 		return 0
@@ -97,34 +112,43 @@ func (b *builder) divide(c Class, s *spans) {
 		b.addClass(c, s, few)
 		return
 	}
-	order := make([]uint64, len(s.callers))
-	for i, caller := range s.callers {
-		order[i] = uint64(caller)<<32 | uint64(i)
-	}
-	slices.Sort(order)
-	part := spans{traces: s.traces}
-	for len(order) > 0 {
-		n := 1
-		for n < len(order) && order[n]>>32 == order[0]>>32 {
-			n++
-		}
-		part.fixed, part.varying, part.buckets = append(part.fixed[:0], s.fixed...), part.varying[:0], part.buckets[:0]
+	part := &b.part
+	part.traces = s.traces
+	for order := range b.byCaller(s.callers) {
+		n := len(order)
+		part.fixed, part.varying, part.buckets = append(part.fixed[:0], s.fixed...), part.varying[:0], reuse.Resize(part.buckets, n)
 		for _, col := range s.varying {
 			values := b.room.Take(n)
-			for i, at := range order[:n] {
-				values[i] = col.values[uint32(at)]
+			for i, at := range order {
+				values[i] = col.values[at]
 			}
 			part.varying = append(part.varying, cells{col.column, values})
 		}
-		part.moments = part.moments[:0]
-		for _, at := range order[:n] {
-			part.buckets, part.moments = append(part.buckets, s.buckets[uint32(at)]), append(part.moments, s.moments[uint32(at)])
+		part.moments = reuse.Resize(part.moments, n)
+		for i, at := range order {
+			part.buckets[i], part.moments[i] = s.buckets[at], s.moments[at]
 		}
-		c.caller, order = Caller(order[0]>>32), order[n:]
+		c.caller = Caller(s.callers[order[0]])
 		b.callersUsed.add(c.caller)
 		part.settle()
-		b.addClass(c, &part, b.few(&part))
+		b.addClass(c, part, b.few(part))
 	}
+}
+
+// byCaller yields the places of each caller's spans, in order of callers.
+func (j *joiner) byCaller(callers []uint32) iter.Seq[[]uint32] {
+	numbers, g := j.numberCallers(callers)
+	next, order, sum := j.room.Take(g.size()), j.room.Take(len(callers)), uint32(0)
+	lists := make([][]uint32, g.size())
+	for number, n := range g.counts {
+		next[number], lists[number], sum = sum, order[sum:sum+n], sum+n
+	}
+	for at, number := range numbers {
+		order[next[number]] = uint32(at)
+		next[number]++
+	}
+	slices.SortFunc(lists, func(x, y []uint32) int { return cmp.Compare(callers[x[0]], callers[y[0]]) })
+	return slices.Values(lists)
 }
 
 // settle moves the columns that do not vary after all to those that are fixed.
@@ -176,7 +200,7 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 	}
 	limit := b.limit(n) - leastTuples
 	whole := few.size() > 0 && few.size() <= limit
-	callers := b.distinct([][]uint32{s.callers}, n)
+	numbers, callers := b.numberCallers(s.callers)
 	if whole {
 		if with := b.distinct(append(chosen(nil, s.varying, few.columns), s.callers), limit); with.size() > 0 && with.size() < few.size()*callers.size() {
 			return true
@@ -184,11 +208,6 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 	}
 	if callers.size() > mostCallers {
 		return false
-	}
-	numbers := b.room.Take(n)
-	b.seen.Reset(callers.size())
-	for i, caller := range s.callers {
-		numbers[i] = b.seen.Add(uint64(caller), uint32(b.seen.Len()+1)) - 1
 	}
 	if slices.ContainsFunc(s.varying, func(col cells) bool {
 		return (b.hasFew(col) || b.hasFewHere(col, s.traces)) && b.goesWithCaller(col, numbers, callers.counts, s.traces)
@@ -198,8 +217,26 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 	// The spans of one trace share their caller and much else, which proves nothing.
 	sample := b.sample(numbers)
 	return n >= 4*leastTested && s.traces >= len(sample)/2 && slices.ContainsFunc(s.varying[:min(len(s.varying), mostTested)], func(col cells) bool {
-		return b.dependence(b.sample(col.values), sample, callers.size()) > 0.02
+		return b.dependence(b.sample(col.values), sample, len(b.t.columns[col.column].values), callers.size()) > 0.02
 	})
+}
+
+// numberCallers returns a number for each span's caller, in order of first use, and a group that has only the spans of each.
+func (j *joiner) numberCallers(callers []uint32) (numbers []uint32, _ group) {
+	var recent [16]struct{ caller, number uint32 } // by hash; the number is plus one
+	numbers, counts := j.room.Take(len(callers)), j.ofCaller[:0]
+	j.seen.Reset(min(len(callers), 8))
+	for i, caller := range callers {
+		last := &recent[caller*0x9e3779b1>>28]
+		if last.caller != caller || last.number == 0 {
+			last.caller, last.number = caller, j.seen.Add(uint64(caller), uint32(len(counts)+1))
+			counts = reuse.Extend(counts, int(last.number))
+		}
+		numbers[i] = last.number - 1
+		counts[last.number-1]++
+	}
+	j.ofCaller = counts
+	return numbers, group{counts: counts}
 }
 
 // goesWithCaller reports whether a column has only a few pairs of a value and a caller, and lacks others that chance would have made.
@@ -207,6 +244,9 @@ func (b *builder) followsCaller(s *spans, few group) bool {
 func (b *builder) goesWithCaller(col cells, callers, ofCaller []uint32, traces int) bool {
 	n := len(callers)
 	pairs := b.pairs(col.values, callers, len(b.t.columns[col.column].values), len(ofCaller), min(n, 2*(len(b.t.columns[col.column].values)+len(ofCaller))))
+	if pairs.size() == 0 {
+		return false
+	}
 	ofValue, once := b.room.Zeroed(pairs.size()), 0
 	b.seen.Reset(pairs.size())
 	for i, first := range pairs.firsts {
@@ -216,9 +256,6 @@ func (b *builder) goesWithCaller(col cells, callers, ofCaller []uint32, traces i
 	invented := float64(n) // the spans that would get a pair that never came, if the two were dealt apart
 	for _, first := range pairs.firsts {
 		invented -= float64(ofValue[b.seen.Find(uint64(col.values[first]))-1]) * float64(ofCaller[callers[first]]) / float64(n)
-	}
-	if pairs.size() == 0 {
-		return false
 	}
 	// About as many would by chance as there are pairs that came once. Few spans cannot rule that out, but then one side decides the other.
 	decides := pairs.size() == max(b.seen.Len(), len(ofCaller)) && once < n
@@ -300,7 +337,7 @@ func (b *builder) links(links []link, s *spans, singles []group) []link {
 		for x := range y {
 			tie, strength := &b.ties[cols[y].column][cols[x].column], 0.0
 			if n >= alwaysTested || n >= leastTested && tie.votes == 0 && (tie.dependent || tie.clear < clearTests) {
-				strength = b.dependence(sample(x), sample(y), len(b.t.columns[cols[y].column].values))
+				strength = b.dependence(sample(x), sample(y), len(b.t.columns[cols[x].column].values), len(b.t.columns[cols[y].column].values))
 				tie.clear, tie.dependent = min(tie.clear+1, clearTests), tie.dependent || strength > 0
 			}
 			if size := singles[x].size(); strength > 0 && tie.votes == 0 && n >= 4*leastTested && 2*size < s.traces {

@@ -53,6 +53,7 @@ type periodFinder struct {
 	inRow, inAll history
 	traces       [maxMoments]float32 // of the row at hand
 	forms        []uint32            // by place in Owner.values: how many of that row's segments have it. All zero between rows
+	spans        [stretch]timed      // see readHeads
 	found        map[periodKey]periods
 }
 
@@ -143,15 +144,19 @@ func (b *builder) addHistory(r *row) {
 		}
 	}
 	for _, s := range r.segments {
-		addTraces(p.traces[:], s)
-		for _, a := range s.attrs {
-			switch {
-			case a.shared:
-			case a.cell > 0 && len(b.keys[a.key].kept) > 1:
-				p.addCells(s, int(a.cell), b.tuples)
-			case int(p.forms[a.id]) < len(r.segments):
-				at := p.place(&p.inRow, b.tuples[s.first(a)])
-				addTraces(p.inRow.seen[at:], s)
+		for from := 0; from < len(s.cells); from += stretch * s.width {
+			cells := s.stretchAt(from)
+			spans := p.readHeads(cells, s.width)
+			addTraces(p.traces[:], spans)
+			for _, a := range s.attrs {
+				switch {
+				case a.shared:
+				case a.cell > 0 && len(b.keys[a.key].kept) > 1:
+					p.addCells(spans, cells[a.cell:], s.width, b.tuples, s.cells[max(from-s.width, 0)+int(a.cell)]*uint32(bit(from > 0)))
+				case int(p.forms[a.id]) < len(r.segments):
+					at := p.place(&p.inRow, b.tuples[s.first(a)])
+					addTraces(p.inRow.seen[at:], spans)
+				}
 			}
 		}
 	}
@@ -162,10 +167,33 @@ func (b *builder) addHistory(r *row) {
 	}
 }
 
-func addTraces(byMoment []float32, s *segment) {
-	for i := 0; i < len(s.cells); i += s.width {
-		byMoment[momentIn(s.cells[i+headCell])] += float32(s.cells[i+headCell] / newTraceOfRow & 1)
+// timed is when a span's piece ended, and whether it is the first of its trace in its form.
+type timed struct {
+	moment Moment
+	first  uint8
+}
+
+// readHeads returns those of a stretch of spans. They are valid until the next call.
+func (p *periodFinder) readHeads(cells []uint32, width int) []timed {
+	n := 0
+	for i := headCell; i < len(cells); i, n = i+width, n+1 {
+		one := &p.spans[n%stretch]
+		one.moment, one.first = momentIn(cells[i]), uint8(cells[i]/newTraceOfRow&1)
 	}
+	return p.spans[:n]
+}
+
+func addTraces(byMoment []float32, spans []timed) {
+	// Spans mostly come in order of time, and each addition to a moment would have to wait for the last.
+	moment, n := spans[0].moment, 0
+	for _, one := range spans {
+		if one.moment != moment {
+			byMoment[moment] += float32(n)
+			moment, n = one.moment, 0
+		}
+		n += int(one.first)
+	}
+	byMoment[moment] += float32(n)
 }
 
 // closeRow moves inRow to inAll. Given a key, it notes the row's own periods.
@@ -184,17 +212,23 @@ func (p *periodFinder) closeRow(key *periodKey) {
 	clear(all)
 }
 
-// addCells adds a variable of a segment. A value that one trace repeats counts once.
-func (p *periodFinder) addCells(s *segment, cell int, tuples []tuple) {
-	last := uint32(0)
-	for cells := s.cells; len(cells) > 0; cells = cells[s.width:] {
-		if id := cells[cell]; id != last || cells[headCell]&newTraceOfRow != 0 {
-			at := p.place(&p.inRow, tuples[id])
-			p.inRow.seen[at+int(momentIn(cells[headCell]))]++
-			last = id
+// addCells adds a variable of some spans, given the value of the span before them. A value that one trace repeats counts once.
+func (p *periodFinder) addCells(spans []timed, ids []uint32, width int, tuples []tuple, last uint32) {
+	places, seen, length := p.inRow.places, p.inRow.seen, p.length
+	for i, one := range spans {
+		id := ids[i*width]
+		c := tuples[id]
+		at := (int(places[p.firsts[c.column%maxColumns]+c.value]) - 1) * length
+		if at < 0 {
+			at = p.place(&p.inRow, c)
+			seen = p.inRow.seen
 		}
+		seen[at+int(one.moment)] += zeroOrOne[(one.first|uint8(bit(id != last)))&1]
+		last = id
 	}
 }
+
+var zeroOrOne = [2]float32{0, 1}
 
 func addTo(sums, terms []float32, factor float32) {
 	for i, term := range terms[:len(sums)] {
@@ -282,14 +316,18 @@ func (b *builder) countByPeriod(f *factor, s *spans, set uint64, wanted periods)
 		return
 	}
 	f.values, f.counts = nil, nil
+	var room [maxColumns][]uint32
+	columns, cols, within := chosen(room[:0], s.varying, set), make([]cells, len(f.columns)), b.room.Take(len(s.moments)+1)
 	for period := range f.periods.count() {
-		var cols []cells
-		for j, values := range chosen(nil, s.varying, set) {
-			cols = append(cols, cells{column: f.columns[j]})
-			for i, v := range values {
-				if f.periods.of(s.moments[i]) == period {
-					cols[j].values = append(cols[j].values, v)
-				}
+		n := 0
+		for i, m := range s.moments {
+			within[n] = uint32(i)
+			n += bit(f.periods.of(m) == period)
+		}
+		for j, values := range columns {
+			cols[j] = cells{f.columns[j], b.room.Take(n)}
+			for i, at := range within[:n] {
+				cols[j].values[i] = values[at]
 			}
 		}
 		part := b.factor(cols, b.group(b.t, cols, 1<<len(cols)-1, len(cols[0].values)))

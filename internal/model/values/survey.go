@@ -8,6 +8,14 @@ import (
 	"tracefold/internal/span"
 )
 
+// stretch is how many spans of a segment are gone through column by column. Their cells stay in the nearest cache.
+const stretch = 256
+
+// stretchAt returns the cells of the stretch that begins at a cell.
+func (s *segment) stretchAt(from int) []uint32 {
+	return s.cells[from:min(from+stretch*s.width, len(s.cells))]
+}
+
 // builder counts one service.
 type builder struct {
 	*Owner
@@ -32,20 +40,23 @@ type builder struct {
 
 // scratch is the memory that one service value sets to the next.
 type scratch struct {
-	rows     []row
-	segments []*segment
-	used     []used // from 1
-	suspects reuse.Slab[suspect]
+	rows        []row
+	segments    []*segment
+	used        []used              // from 1
+	joined      reuse.Slab[segment] // see coalesce
+	joinedCells reuse.Slab[uint32]
+	suspects    reuse.Slab[suspect]
 
 	// By place in Owner.values.
-	tallies []tally  // all zero between groups
-	uses    []uint32 // all zero between services
-	tuples  []tuple
-	inGroup []uint32   // those with a tally
-	ones    [128]tally // of each of the spans at hand
-	inRow   []*key
-	inOp    []uint32 // of used: those that the operation at hand has
-	touched uint32   // keeps loads from being optimized away
+	tallies    []tally  // all zero between groups
+	uses       []uint32 // all zero between services
+	tuples     []tuple
+	inGroup    []uint32   // those with a tally
+	ones       [128]tally // of each of the spans at hand
+	manyValued []attr     // of the segment at hand
+	inRow      []*key
+	inOp       []uint32 // of used: those that the operation at hand has
+	touched    uint32   // keeps loads from being optimized away
 
 	periods periodFinder
 	joiner
@@ -149,6 +160,7 @@ func (k *key) specific() bool { return k.rows > 0 && 5*k.constant >= 4*k.rows }
 
 // survey reads the service once, for its values' uses and scores.
 func (b *builder) survey() {
+	b.coalesce()
 	b.findRare()
 	// Spans are compared with others of their operation and status, so that a dimension can be a cause.
 	for rest := b.rows; len(rest) > 0; {
@@ -211,6 +223,7 @@ func (b *builder) findRare() {
 				}
 			}
 		}
+		many := b.manyValued[:0]
 		for _, a := range s.attrs {
 			k := b.keys[a.key]
 			if k.inSlot <= alwaysSuspect {
@@ -224,9 +237,16 @@ func (b *builder) findRare() {
 				b.uses[a.id] += uint32(s.spans)
 			} else {
 				b.uses[a.id] |= never
-				k.rare = countCells(b.uses, k.rare, s.cells[a.cell:], s.width)
+				many = append(many, a)
 			}
 		}
+		for from := 0; from < len(s.cells); from += stretch * s.width {
+			for _, a := range many {
+				k := b.keys[a.key]
+				k.rare = countCells(b.uses, k.rare, s.stretchAt(from)[a.cell:], s.width)
+			}
+		}
+		b.manyValued = many
 	}
 	for _, k := range b.usedKeys {
 		all, least, first := k.rare, (k.rareUses+399)/400, alwaysSuspect
@@ -252,9 +272,9 @@ func countCells(uses, fresh, cells []uint32, stride int) []uint32 {
 	fresh = fresh[:cap(fresh)]
 	for i := 0; i < len(cells); i += stride {
 		id := cells[i]
-		fresh[n] = id
-		n += bit(uses[id] == 0)
-		uses[id]++
+		had := uses[id]
+		fresh[n], uses[id] = id, had+1
+		n += bit(had == 0)
 	}
 	return fresh[:n]
 }
