@@ -33,8 +33,17 @@ type slotKeys struct {
 	page            stitch.Page
 }
 
-func (w *slotKeys) reset() {
-	*w = slotKeys{traces: w.traces[:0], pages: w.pages[:0], index: w.index[:0]}
+// reset begins a slot that has about so many pieces, whose keys take so many bytes as they are packed. Pages take no more.
+func (w *slotKeys) reset(pieces, packedBytes int) {
+	*w = slotKeys{traces: make([]byte, 0, pieces*stitch.PrefixBytes), pages: make([]byte, 0, packedBytes), index: w.index[:0]}
+}
+
+// fitted returns b, or a copy if much of its memory is unused.
+func fitted(b []byte) []byte {
+	if cap(b)-len(b) > len(b)/8 {
+		return bytes.Clone(b)
+	}
+	return b
 }
 
 // add adds the keys of a piece that is not before the last one, or of some spans that are counted flat.
@@ -60,9 +69,11 @@ func (w *slotKeys) endPage() {
 // finish sets a body's parts, and appends to a report what spanIndexWriter.add reads.
 func (w *slotKeys) finish(report []byte, b *Body) []byte {
 	w.endPage()
-	b.Parts[KeyPrefixesPart], b.Parts[KeyPagesPart] = bytes.Clone(w.traces), bytes.Clone(w.pages)
+	b.Parts[KeyPrefixesPart], b.Parts[KeyPagesPart] = fitted(w.traces), fitted(w.pages)
 	report = binary.AppendUvarint(binary.AppendUvarint(report, uint64(len(w.traces))), uint64(len(w.pages)))
-	return codec.AppendBytes(binary.AppendUvarint(report, uint64(w.firm)), append(reference(nil, w.traces), w.index...))
+	report = codec.AppendBytes(binary.AppendUvarint(report, uint64(w.firm)), append(reference(nil, w.traces), w.index...))
+	w.traces, w.pages = nil, nil // they are the body's now
+	return report
 }
 
 // spanIndexWriter makes the head of a SpanIndex from the slots' reports.

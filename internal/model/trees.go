@@ -66,7 +66,6 @@ func (t *treeMemory) reset() *treeMemory {
 		t.coder = group.NewEncoder(t.writer)
 	}
 	t.chunks, t.blocks = t.chunks[:0], t.blocks[:0]
-	t.spanIndex.reset()
 	return t
 }
 
@@ -105,6 +104,11 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeLevel, offers map[uint
 	t := &trees{services: map[uint64]*treeCost{}}
 	c := &counter{Merger: m, trees: t, treeMemory: treeMemories.Get().reset(), scales: make([]uint8, len(m.refs)),
 		flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}, unplaced: map[stitch.Unplaced]bool{}, cutoff: m.slowness.cutoff(m.cfg.TimedSpans)}
+	if m.cfg.Withhold && m.forest.KeyBytes > 0 {
+		c.spanIndex.reset(len(m.forest.Pieces), m.forest.KeyBytes)
+	} else {
+		c.spanIndex.reset(0, 0)
+	}
 	c.coder.SetWindow(m.cfg.Window)
 	c.coder.SetServices(func(row uint32) uint64 { return m.refs[row].Service })
 	c.coder.SetHints(m.forest.Hints())

@@ -128,7 +128,7 @@ type Options struct {
 // span's Call. The group is valid until the next Build. It is nil, and has added no links, if it would pass o.MaxBytes.
 func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *Group {
 	b.LeftOut = false
-	var spans uint32
+	spans, changeBytes := uint32(0), 0
 	b.forest, b.members = forest, slices.Grow(b.members[:0], len(pieces))
 	for _, p := range pieces {
 		timed := p.HasExact() && p.Rank >= o.Cutoff && len(p.Nodes) <= MaxTimed
@@ -136,7 +136,7 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 			timed, b.LeftOut = false, true
 		}
 		b.members = append(b.members, member{Piece: p, first: spans, size: uint32(len(p.Nodes)), step: p.Step, timed: timed})
-		spans += uint32(len(p.Nodes))
+		spans, changeBytes = spans+uint32(len(p.Nodes)), changeBytes+p.ChangeBytes()
 	}
 	b.paths, b.places = reuse.Resize(b.paths, int(spans)), reuse.Resize(b.places, int(spans))
 	g := &Group{Outline: &Outline{Window: pieces[0].Window, Fragment: pieces[0].Fragment, Pieces: uint32(len(pieces))}}
@@ -161,6 +161,8 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	if b.makeBlocks(g, o); b.left < 0 {
 		return nil
 	}
+	const usualChangeBytes = 3
+	b.changes = slices.Grow(b.changes[:0], changeBytes/usualChangeBytes*boolInt(o.Shared))
 	b.finishMembers(g, &o)
 	return g
 }

@@ -230,7 +230,11 @@ func (g *Group) Census(fn func(shape, trees uint32, failed bool)) {
 // Uses returns how often each shape occurs, as a whole tree or within one.
 func (g *Group) Uses() []uint64 {
 	uses := make([]uint64, len(g.Shapes))
-	g.Census(func(shape, trees uint32, _ bool) { uses[shape] = uint64(trees) })
+	for i := range g.Blocks {
+		for _, run := range g.Blocks[i].Roots {
+			uses[run.Shape] += uint64(run.Count)
+		}
+	}
 	for i, s := range slices.Backward(g.Shapes) {
 		for _, run := range s.Children {
 			uses[run.Shape] += uses[i] * uint64(run.Count)

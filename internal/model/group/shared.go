@@ -15,22 +15,35 @@ type Site struct {
 }
 
 // Sites returns a block's spans in the memory of buf: run by run, and each tree in preorder.
-func (g *Group) Sites(buf []Site, b *Block) []Site { return g.appendSites(buf[:0], b.Roots, -1) }
+func (g *Group) Sites(buf []Site, b *Block) []Site { return g.appendSites(buf[:0], b.Roots) }
 
-func (g *Group) appendSites(dst []Site, runs []Run, parent int) []Site {
+func (g *Group) appendSites(dst []Site, roots []Run) []Site {
+	from, n := len(dst), 0
+	for _, run := range roots {
+		n += int(run.Count) * int(g.Shapes[run.Shape].Size)
+	}
+	dst = reuse.Reserve(dst, n)[:from+n]
+	g.putSites(dst[from:], roots, 0)
+	return dst
+}
+
+// putSites puts those of some runs at the start of dst. The first is so far from their parent, or 0 if they are tops.
+func (g *Group) putSites(dst []Site, runs []Run, up int32) {
+	at, step := 0, min(up, 1)
 	for _, run := range runs {
-		s, first := &g.Shapes[run.Shape], len(dst)
-		if dst = append(dst, Site{Path: s.Path, Size: int32(s.Size)}); len(s.Children) > 0 {
-			dst = g.appendSites(dst, s.Children, first)
+		s, first := &g.Shapes[run.Shape], at
+		size := int(s.Size)
+		if size > 1 {
+			g.putSites(dst[at+1:at+size], s.Children, 1)
 		}
-		for range run.Count - 1 {
-			dst = append(dst, dst[first:first+int(s.Size)]...)
-		}
-		for at := first; parent >= 0 && at < len(dst); at += int(s.Size) {
-			dst[at].Up = int32(at - parent)
+		for end := at + size*int(run.Count); at < end; at += size {
+			if size > 1 && at > first {
+				copy(dst[at+1:at+size], dst[first+1:])
+			}
+			site := &dst[at]
+			site.Path, site.Size, site.Up = s.Path, int32(size), up+step*int32(at)
 		}
 	}
-	return dst
 }
 
 // Scopes returns the shared values of each of a block's sites, in the memory of buf. services is by path.
@@ -65,7 +78,7 @@ func (g *Group) ReadShared(r *codec.Reader) {
 
 // finishMembers gives a group whose members are in their final order their changes, and hands over their links and keys.
 func (b *Builder) finishMembers(g *Group, o *Options) {
-	b.changes, b.blockEnds = b.changes[:0], b.blockEnds[:0]
+	b.blockEnds = b.blockEnds[:0]
 	next := 0
 	for _, block := range g.Blocks {
 		for top, end := uint32(0), next+int(block.Pieces); next < end; next++ {

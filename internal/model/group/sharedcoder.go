@@ -33,10 +33,11 @@ type sharedCoder struct {
 	service  func(row uint32) uint64
 	hints    []shared.Hint
 	keys     [shared.MaxKeys]sharedKey
-	lineages []lineage     // by precedent, three times: in its parent's service, in another, and as a top
-	lastNew  [3]uint64     // likewise: the keys that a lineage last gained
-	numbers  reuse.Numbers // when writing: those of the values in long lists, plus one
-	recent   [256]uint8    // likewise: the number of the last key with each low byte
+	lineages []lineage              // by precedent, three times: in its parent's service, in another, and as a top
+	lastNew  [3]uint64              // likewise: the keys that a lineage last gained
+	numbers  reuse.Numbers          // when writing: those of the values in long lists, plus one
+	recent   [256]uint8             // likewise: the number of the last key with each low byte
+	found    [1 << foundBits]uint32 // likewise: where some values last were in their lists, by hash
 	dropped  bool
 	known    uint64                // when writing: a bit for each key that has had a change which is no guess
 	services reuse.Numbers         // in order of first use
@@ -46,13 +47,15 @@ type sharedCoder struct {
 
 	// Of the group at hand.
 	paths    []*lineage
+	hasKeys  []uint8 // by path: 1 if its lineage has any, or it is the top
 	sites    []Site
+	places   []uint32 // see placesWithKeys
 	ends     []int    // of each block's sites
 	changed  []uint64 // by path: a bit for each key
 	numbered shared.Numbered
 }
 
-const visitBits = 10
+const visitBits, foundBits = 10, 11
 
 type sharedKey struct {
 	treeValues
@@ -130,9 +133,14 @@ func (c *Coder) numberKeys() {
 	for i := 0; len(s.Keys) <= len(s.hints); i++ {
 		s.Number(s.hints[i].Key)
 	}
+	spans := 0
+	for i := range g.Blocks {
+		spans += int(g.Blocks[i].Spans)
+	}
+	s.sites = slices.Grow(s.sites, spans)
 	for i, changes := range g.Changes {
 		from := len(s.sites)
-		s.sites = g.appendSites(s.sites, g.Blocks[i].Roots, -1)
+		s.sites = g.appendSites(s.sites, g.Blocks[i].Roots)
 		s.ends = append(s.ends, len(s.sites))
 		for j := range changes {
 			change := &changes[j]
@@ -200,6 +208,21 @@ func (c *Coder) newLineages() {
 		}
 		s.paths = append(s.paths, l)
 	}
+	s.hasKeys = reuse.Resize(s.hasKeys, len(s.paths))
+	for i, l := range s.paths {
+		s.hasKeys[i] = uint8(boolInt(i == 0 || l.keys != 0))
+	}
+}
+
+// placesWithKeys returns those of the tops and of the sites whose lineages have keys. No CPU could guess which come next.
+func (s *sharedCoder) placesWithKeys(sites []Site) []uint32 {
+	s.places = reuse.Resize(s.places, len(sites)+1)
+	places, hasKeys, n := s.places, s.hasKeys, 0
+	for place := range sites {
+		places[n] = uint32(place)
+		n += int(hasKeys[sites[place].Path])
+	}
+	return places[:n]
 }
 
 // changes codes those of one block.
@@ -207,11 +230,13 @@ func (c *Coder) changes(sites []Site, rest []shared.Change) {
 	s, last := &c.shares, 0
 	var values [shared.MaxKeys]shared.Value // all zero between sites
 	var numbers [shared.MaxKeys]uint32
-	for place, site := range sites {
-		extras := ^s.known * uint64(boolInt(!c.Reading())) // the keys whose bytes are spent on guesses
-		for ; len(rest) > 0 && rest[0].Place == uint32(place); rest = rest[1:] {
-			if k := rest[0].Key % shared.MaxKeys; rest[0].Value != 0 {
-				values[k], extras = rest[0].Value, extras|uint64(boolInt(rest[0].Guessed))<<k
+	guessed, next := ^s.known*uint64(boolInt(!c.Reading())), 0
+	for _, place := range s.placesWithKeys(sites) {
+		site, extras := sites[place], guessed // the keys whose bytes are spent on guesses
+		for ; next < len(rest) && rest[next].Place <= place; next++ {
+			if change := &rest[next]; change.Value != 0 {
+				k := change.Key % shared.MaxKeys
+				values[k], extras = change.Value, extras|uint64(boolInt(change.Guessed))<<k
 			}
 		}
 		l, changed := s.paths[site.Path], uint64(0)
@@ -245,7 +270,7 @@ func (c *Coder) changes(sites []Site, rest []shared.Change) {
 			changed, values[k] = changed|uint64(boolInt(has))<<k, 0
 		}
 		if l.idle = [2]uint64{l.keys &^ changed, l.idle[0]}; c.Reading() && changed != 0 {
-			s.numbered, last = s.numbered.Append(place-last, changed, &numbers), place
+			s.numbered, last = s.numbered.Append(int(place)-last, changed, &numbers), int(place)
 		}
 	}
 }
@@ -289,6 +314,14 @@ func (c *Coder) value(col entropy.Column, list *[]shared.Value, name uint64, v s
 
 // find returns the place that a value has in a list, or that it is about to get there.
 func (s *sharedCoder) find(list []shared.Value, name uint64, v shared.Value) int {
+	found := &s.found[(uint64(v)+name)*0x9e3779b97f4a7c15>>(64-foundBits)]
+	if int(*found) >= len(list) || list[*found] != v {
+		*found = uint32(s.search(list, name, v))
+	}
+	return int(*found)
+}
+
+func (s *sharedCoder) search(list []shared.Value, name uint64, v shared.Value) int {
 	const scanned = 12
 	at := len(list)
 	for i, known := range list[:min(len(list), scanned)] {

@@ -39,23 +39,27 @@ func (o *Reorderer) Reorder(p Packed, places []uint32, withTop bool) Packed {
 	}
 	// Every stamp is read and written as eight bytes, so the copy has room for that past its end.
 	o.packed, o.stamps = reuse.Resize(o.packed, max(end+8*len(places), len(p))), reuse.Resize(o.stamps, len(places))
-	out, stamps, at := o.packed, o.stamps, end
+	out, stamps, at := o.packed, o.stamps[:len(places)], end
 	copy(out, p[:first])
 	copy(out[end:], p[end:])
+	from, to := p[first:end], out[first:end]
 	for i, place := range places {
-		word := binary.LittleEndian.Uint64(p[first+8*i:])
-		binary.LittleEndian.PutUint64(out[first+8*int(place):], word)
-		stamps[place], at = binary.LittleEndian.Uint64(out[at:]), at+int(stampBytes[word%stampForms])
+		word := binary.LittleEndian.Uint64(eight(from, 8*i))
+		binary.LittleEndian.PutUint64(eight(to, 8*int(place)), word)
+		stamps[place], at = binary.LittleEndian.Uint64(eight(out, at)), at+int(stampBytes[word%stampForms])
 	}
 	if at != len(p) {
 		return nil
 	}
 	if !withTop {
-		clear(out[first:][:8])
+		clear(to[:8])
 	}
 	for place, stamp := range stamps {
-		binary.LittleEndian.PutUint64(out[end:], stamp)
-		end += int(stampBytes[out[first+8*place]%stampForms])
+		binary.LittleEndian.PutUint64(eight(out, end), stamp)
+		end += int(stampBytes[to[8*place]%stampForms])
 	}
 	return out[:end]
 }
+
+// eight returns so many bytes. With a fixed capacity, that takes half the instructions.
+func eight(b []byte, at int) []byte { return b[at : at+8 : at+8] }

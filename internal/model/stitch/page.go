@@ -33,7 +33,9 @@ type Page struct {
 // Append appends a piece without its trace, given the step from the last one's number.
 func (p *Page) Append(dst []byte, step uint32, k Packed) []byte {
 	last, r := *p, codec.NewReader(k[PrefixBytes:])
-	words, stamps := p.follow(r)
+	words := p.followWords(r)
+	stamps := r.Peek()
+	p.top = topOf(words, stamps)
 	distance := (p.base.inSteps() - last.base.inSteps() + distances/2) & (stepsInRound - 1)
 	if step != 1 || p.count != last.count || p.count&(flatFlag|placesFlag) != 0 || len(words) == 0 || distance >= distances || last.baseAt(distance) != p.base {
 		return append(binary.AppendUvarint(dst, uint64(step)<<1), k[PrefixBytes:]...)
@@ -67,16 +69,19 @@ func (p *Page) Next(r *codec.Reader) (step uint32, piece []byte) {
 }
 
 // follow reads what Keys.Append wrote, as the last entry.
-func (p *Page) follow(r *codec.Reader) (words, stamps []byte) {
+func (p *Page) follow(r *codec.Reader) {
+	words := p.followWords(r)
+	p.top = topOf(words, r.Take(bytesOfStamps(words)))
+}
+
+// followWords is follow up to the stamps.
+func (p *Page) followWords(r *codec.Reader) []byte {
 	p.count, p.base = r.Uvarint(), Stamp(r.Uint32())
 	r.Take(2 * int(p.count&flatFlag))
 	for i := uint64(0); p.count&placesFlag != 0 && i < p.count>>pieceFlags && r.Err() == nil; i++ {
 		r.Uvarint()
 	}
-	words = takeWords(r, p.count)
-	stamps = r.Take(bytesOfStamps(words))
-	p.top = topOf(words, stamps)
-	return words, stamps
+	return takeWords(r, p.count)
 }
 
 // baseAt returns the base of a piece at some distance from the last.

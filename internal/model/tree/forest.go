@@ -30,6 +30,9 @@ func (p *Piece) IsSplit() bool { return len(p.boundaries) > 0 }
 // HasChanges reports whether the piece has any shared values.
 func (p *Piece) HasChanges() bool { return len(p.changes) > 0 }
 
+// ChangeBytes is the size of its shared values in the log.
+func (p *Piece) ChangeBytes() int { return len(p.changes) }
+
 // Changes returns those of the piece's shared values.
 func (p *Piece) Changes() shared.Logged {
 	return shared.Logged{Changes: p.changes, Glossary: *p.glossary}
@@ -88,6 +91,8 @@ func (p *Piece) Boundaries(c *Boundaries) {
 // Forest is the pieces of one slot, from all shards. It points into their logs.
 type Forest struct {
 	Pieces []Piece
+	// KeyBytes is the size of all their keys.
+	KeyBytes int
 	// FlatKeys has those of the spans that shards counted flat. Each element is any number of whole stitch.Keys.
 	FlatKeys [][]byte
 	// Unplaced has the fragments among those spans.
@@ -194,6 +199,7 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, glossary *[]byte) {
 		}
 		if flags&headKeys != 0 {
 			p.keys = r.Take(int(r.Uint32()))
+			f.KeyBytes += len(p.keys)
 		}
 		if flags&headChanges != 0 {
 			p.changes = r.Bytes()
@@ -222,18 +228,30 @@ const hasExtras = wordDepths
 // readWords fills in what each span's word says, with its depth in Up, and reports whether all are sound.
 func readWords(nodes []Node, words []byte, rows []uint32) bool {
 	buckets := uint16(hist.Round(hist.FineScale).Len())
+	words = words[:wordBytes*len(nodes)]
 	for i := range nodes {
-		word := binary.LittleEndian.Uint64(words[wordBytes*i:])
-		n := Node{size: 1, Up: uint32(word>>depthAt)%wordDepths | uint32(word>>extrasAt)&1*hasExtras,
-			Bucket: uint16(word>>bucketAt) % (1 << (extrasAt - bucketAt)), flags: uint8(word), Gap: uint8(word >> gapAt)}
-		if word>>rowAt >= uint64(len(rows)) || rows[word>>rowAt]-1 >= MaxRows || n.Bucket >= buckets || n.Status() > span.StatusError || n.Place() >= Places {
+		word := binary.LittleEndian.Uint64(words[wordBytes*i : wordBytes*i+wordBytes : wordBytes*i+wordBytes])
+		if word>>rowAt >= uint64(len(rows)) {
 			return false
 		}
-		n.call = 2*(rows[word>>rowAt]-1)<<labelAt | uint32(n.Status())
-		nodes[i] = n
+		n, row, bucket := &nodes[i], rows[word>>rowAt]-1, uint16(word>>bucketAt)%(1<<(extrasAt-bucketAt))
+		if row >= MaxRows || bucket >= buckets || !soundFlags[uint8(word)] {
+			return false
+		}
+		n.call, n.size, n.Up = 2*row<<labelAt|uint32(word&3), 1, uint32(word>>depthAt)%wordDepths|uint32(word>>extrasAt)&1*hasExtras
+		n.Bucket, n.flags, n.Gap = bucket, uint8(word), uint8(word>>gapAt)
 	}
 	return true
 }
+
+// soundFlags says which first bytes a word may have.
+var soundFlags = func() (sound [256]bool) {
+	for flags := range sound {
+		n := Node{flags: uint8(flags)}
+		sound[flags] = n.Status() <= span.StatusError && n.Place() < Places
+	}
+	return sound
+}()
 
 // link finds the parents of the first piece of some spans, reads its extras, and returns it. It returns nil if they make no piece.
 func (f *Forest) link(r *codec.Reader, nodes []Node) []Node {
