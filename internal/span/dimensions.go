@@ -528,18 +528,41 @@ func grpcCodeName(code string) string {
 // Threshold returns where a W3C trace state has its sampling threshold: the "th" of its "ot"
 // entry, of 1 to 14 hex digits. The range is empty if there is none.
 func Threshold(traceState string) (from, to int) {
-	for entry := range strings.SplitSeq(traceState, ",") {
-		if values, ok := strings.CutPrefix(strings.TrimLeft(entry, " \t"), "ot="); ok {
-			from += len(entry) - len(values)
-			for value := range strings.SplitSeq(strings.TrimRight(values, " \t"), ";") {
-				if th, ok := strings.CutPrefix(value, "th:"); ok && len(th) <= 14 && strings.Trim(th, "0123456789abcdef") == "" {
-					return from + len("th:"), from + len(value)
-				}
-				from += len(value) + 1
-			}
-			break
+	isBlank := func(at int) bool { return traceState[at] == ' ' || traceState[at] == '\t' }
+	next := func(mark byte, at, end int) int { // these texts are too short for the library's searches to pay
+		for at < end && traceState[at] != mark {
+			at++
 		}
-		from += len(entry) + 1
+		return at
+	}
+	for start := 0; start < len(traceState); {
+		end := next(',', start, len(traceState))
+		for start < end && isBlank(start) {
+			start++
+		}
+		if !strings.HasPrefix(traceState[start:end], "ot=") {
+			start = end + 1
+			continue
+		}
+		for isBlank(end - 1) {
+			end--
+		}
+		for from = start + len("ot="); from < end; from = to + 1 {
+			to = next(';', from, end)
+			if th, ok := strings.CutPrefix(traceState[from:to], "th:"); ok && len(th) <= 14 && isLowerHex(th) {
+				return to - len(th), to
+			}
+		}
+		break
 	}
 	return 0, 0
+}
+
+func isLowerHex(text string) bool {
+	for i := range len(text) {
+		if c := text[i]; c-'0' > 9 && c-'a' > 5 {
+			return false
+		}
+	}
+	return true
 }

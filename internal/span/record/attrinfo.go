@@ -3,8 +3,10 @@ package record
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"tracefold/internal/span"
+	"tracefold/internal/span/redact"
 )
 
 // attrInfo is what the encoder and the search index need of a usual attribute, which is read once for both. That of any other is zero.
@@ -13,7 +15,8 @@ type attrInfo struct {
 	attr
 	term    Term
 	hasTerm bool  // term is its only one, and it tells of no failure
-	simple  bool  // it is no string, or a short one of plain ASCII
+	simple  bool  // it is no string, or a short one of ASCII
+	numeral bool  // it is no string, or a simple one of redact.Numerals alone
 	listed  uint8 // for termFinder
 }
 
@@ -45,10 +48,10 @@ func (b *Batch) readAt(i uint32, spare *attr) (_ *attr, keyID uint64) {
 	return b.readInto(spare, &b.texts[i]), idOfKey(b.key(spare))
 }
 
-// notSimple has its top bit set for each ASCII character that a simple string lacks.
-var notSimple = func() (table [128]byte) {
-	for _, c := range "=:@ J<" {
-		table[c] = 0x80
+// notNumeral has its top bit set for each ASCII character that is not among redact.Numerals.
+var notNumeral = func() (table [128]byte) {
+	for c := range table {
+		table[c] = 0x80 * byte(one(!strings.ContainsRune(redact.Numerals, rune(c))))
 	}
 	return table
 }()
@@ -65,7 +68,9 @@ func describeGo(buf []byte, texts []text, infos []attrInfo) {
 			*g = attrInfo{}
 			continue
 		}
-		g.keyID, g.simple = idOfKey(key), g.typ != span.TypeString || len(value)+2 <= infoBytes && isSimple(value)
+		if g.keyID, g.simple, g.numeral = idOfKey(key), true, true; g.typ == span.TypeString {
+			g.simple, g.numeral = classify(value)
+		}
 		if g.typ == span.TypeString && len(value)+2 <= blockBytes && !mayTellFailure(len(key), borrow(value)) {
 			g.term, g.hasTerm = term(borrow(key), hashText(borrow(value))), true
 		} else if g.typ == span.TypeInt && (len(value) == 1 || value[len(value)-1] != 0) && !mayTellFailure(len(key), "") {
@@ -75,10 +80,12 @@ func describeGo(buf []byte, texts []text, infos []attrInfo) {
 	}
 }
 
-func isSimple(text []byte) bool {
-	var all byte
+// classify says what an attrInfo does of a string.
+func classify(text []byte) (simple, numeral bool) {
+	var all, others byte
 	for _, c := range text {
-		all |= c | notSimple[c&0x7f]
+		all, others = all|c, others|notNumeral[c&0x7f]
 	}
-	return all < 0x80
+	simple = all < 0x80 && len(text)+2 <= infoBytes
+	return simple, simple && others == 0
 }

@@ -43,6 +43,7 @@ type Batch struct {
 	contents   Contents
 	profiles   []Profile
 	traces     []span.TraceID // most of them once
+	skipped    int            // spans that the parser has not read; see Parser.Only
 	earliest   uint64         // of the spans' ends
 	sampled    []sampled
 	sampledOps []byte
@@ -223,6 +224,9 @@ func ProfileBatch(profiles ...Profile) *Batch {
 
 // Spans returns the number of spans.
 func (b *Batch) Spans() int { return len(b.spans) }
+
+// Skipped returns the number of spans that Parser.Only has left out.
+func (b *Batch) Skipped() int { return b.skipped }
 
 // Service returns the hash of the service that all the batch is from, or 0 if there is no such service.
 func (b *Batch) Service() uint64 {

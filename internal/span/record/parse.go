@@ -20,7 +20,8 @@ type Parser struct {
 	roles       roles
 	added       []byte // the entry of span.AddedPair, if any
 	dropKeys    map[string]bool
-	dropLengths uint64 // bit n%64 is set if a dropped key has n bytes
+	dropLengths uint64                  // bit n%64 is set if a dropped key has n bytes
+	only        func(span.TraceID) bool // see Only
 }
 
 // NewParser returns a parser that leaves out the attributes with these keys,
@@ -38,6 +39,13 @@ func NewParser(dropKeys []string, dimensions ...string) *Parser {
 		}
 	}
 	return p
+}
+
+// Only returns a parser that reads just the spans of some traces, which takes a fraction of the time. Its batches are only good for Scrub and Extract.
+func (p *Parser) Only(traces func(span.TraceID) bool) *Parser {
+	narrow := *p
+	narrow.only = traces
+	return &narrow
 }
 
 func (p *Parser) drops(key []byte) bool {
@@ -308,6 +316,10 @@ func (w *walk) scopeSpans(start, end int) (lacks lack) {
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 2 {
+			if w.only != nil && !w.only(w.traceID(w.lastField(msgSpan, 1, from, pos))) {
+				w.skipped++
+				continue
+			}
 			if w.scopeBytes+size > wholeScopeBytes && size > MaxResourceBytes {
 				size, lacks = w.shortenScope()
 			}
@@ -385,7 +397,7 @@ func (w *walk) span(pos, end int) {
 	w.events, w.exception, w.omitted = 0, extent{}, extent{}
 	var name, message, state extent
 	var hasLinks bool
-	for pos = w.usualStart(s, &name, pos, end); pos < end && w.err == nil; {
+	for pos = w.usualStart(s, &name, &state, pos, end); pos < end && w.err == nil; {
 		if pos = w.usualFields(s, &name, pos, end); pos == end {
 			break
 		}

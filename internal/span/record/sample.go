@@ -39,7 +39,11 @@ func (b *Batch) keepSamples() {
 		for b.groups[g].spans.to <= uint32(at) {
 			g++
 		}
-		b.sampled = append(b.sampled, b.sample(g, uint32(at)))
+		start := len(b.sampledOps)
+		b.sampledOps = b.appendService(b.sampledOps, &b.groups[g])
+		op := len(b.sampledOps)
+		b.sampledOps = b.appendOp(b.sampledOps, b.sampledOps[start:], uint32(at))
+		b.sampled = append(b.sampled, sampled{uint32(at), b.sampledOps[op:]})
 	}
 }
 

@@ -45,17 +45,19 @@ type slot struct {
 // table maps the ident of an entry to its slot, by open addressing.
 type table struct {
 	slots   []slot
-	crowded []uint64 // a bit for each slot that is the home of an entry which is elsewhere
+	crowded []uint8 // for each slot, the crowdBit of each entry that has its home there and may be elsewhere
 	used    int
 	scatter uint64 // odd; it decides the homes
 }
 
 func newTable(slots int, scatter uint64) table {
-	return table{slots: make([]slot, slots), crowded: make([]uint64, slots/64+1), scatter: scatter}
+	return table{slots: make([]slot, slots), crowded: make([]uint8, slots), scatter: scatter}
 }
 
 // home is the first slot that may hold hash.
 func (t *table) home(hash uint64) uint64 { return hash * t.scatter >> 36 & uint64(len(t.slots)-1) }
+
+func (id ident) crowdBit() uint8 { return 1 << (id.check & 7) }
 
 // find returns the slot of id, or the empty one where it belongs.
 func (t *table) find(id ident) *slot {
@@ -71,8 +73,9 @@ func (t *table) bringHome(missed []uint32, texts []text, words []word) (unknown 
 	n := 0
 	for _, place := range missed {
 		id := texts[place].ident
-		if i := t.home(id.hash); t.crowded[i/64]>>(i%64)&1 != 0 {
+		if i := t.home(id.hash); t.crowded[i]&id.crowdBit() != 0 {
 			if s := t.find(id); s.word != 0 {
+				t.crowded[i] |= t.slots[i].crowdBit()
 				words[place], t.slots[i], *s = s.word, *s, t.slots[i]
 				continue
 			}
@@ -115,6 +118,6 @@ func (t *table) add(s slot) {
 		}
 	}
 	i := t.home(s.hash)
-	t.crowded[i/64] |= one(t.slots[i].word != 0) << (i % 64)
+	t.crowded[i] |= s.crowdBit() * uint8(one(t.slots[i].word != 0))
 	*t.find(s.ident), t.used = s, t.used+1
 }

@@ -9,7 +9,7 @@ import (
 // These read the fields of a span in the forms that nearly all senders write. walk.span reads whatever they leave.
 
 // usualStart reads the fields before a span's attributes in one go, if they are as the SDKs write them, and returns where it stopped.
-func (w *walk) usualStart(s *parsedSpan, name *extent, pos, end int) int {
+func (w *walk) usualStart(s *parsedSpan, name, state *extent, pos, end int) int {
 	const reach = 1 << 9 // of its reads, whatever the sizes say
 	if pos+reach > len(w.buf) {
 		return pos
@@ -19,14 +19,19 @@ func (w *walk) usualStart(s *parsedSpan, name *extent, pos, end int) int {
 	if head(0) != 1<<3|2|16<<8 || head(18) != 2<<3|2|8<<8 {
 		return pos
 	}
-	hasParent := -one(head(28) == 4<<3|2|8<<8)
-	from := 30 + uint(10&hasParent)
+	parent := uint(28)
+	if head(parent)&0x80ff == 3<<3|2 { // a branch, or all that follows would wait for this size
+		parent += 2 + uint(f[29]&0x7f)
+		*state = between(pos+30, pos+int(parent)) // if it gives up below, the same field is read again
+	}
+	hasParent := -one(head(parent) == 4<<3|2|8<<8)
+	from := parent + 2 + uint(10&hasParent)
 	to := from + uint(f[from-1])
 	rest := (*[20]byte)(f[to:])
 	if f[from-2] != 5<<3|2 || f[from-1] >= 0x80 || rest[0] != 6<<3 || rest[1] > byte(span.KindConsumer) || rest[2] != 7<<3|1 || rest[11] != 8<<3|1 || pos+int(to)+len(rest) > end {
 		return pos
 	}
-	s.trace, s.id, s.parent = span.TraceID(f[2:]), binary.BigEndian.Uint64(f[20:]), binary.BigEndian.Uint64(f[30:])&hasParent
+	s.trace, s.id, s.parent = span.TraceID(f[2:]), binary.BigEndian.Uint64(f[20:]), binary.BigEndian.Uint64(f[parent+2:])&hasParent
 	*name, s.kind, s.start, s.end = between(pos+int(from), pos+int(to)), span.Kind(rest[1]), load(rest[3:]), load(rest[12:])
 	return w.attributes(spanAttributeTag, pos+int(to)+len(rest), end)
 }

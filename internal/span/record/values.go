@@ -18,7 +18,7 @@ func (e *Encoder) findWords() bool {
 	oneWindow := e.tagSpans()
 	e.words, e.missed = e.words[:len(b.texts)+1], reuse.Resize(e.missed, own.len()+1)
 	missed := e.missed[:e.service.table.probe(b.texts[own.from:own.to], &e.words[own.from], &e.missed[0], own.from)]
-	unknown := e.service.table.bringHome(missed, b.texts, e.words)
+	unknown := e.findLiterals(e.service.table.bringHome(missed, b.texts, e.words))
 	var left extent // of the spans that judgeRepeats has yet to see
 	for n, i := range unknown {
 		const ahead = 6 // the request may have left the cache
@@ -27,7 +27,7 @@ func (e *Encoder) findWords() bool {
 		if left.from < min(left.to, first+1) { // the policy sees all uses in their order
 			e.judgeRepeats(extent{left.from, min(left.to, first+1)})
 		}
-		w := e.findWord(i, &e.spans[first])
+		w := e.findWord(i, e.words[i], &e.spans[first])
 		if e.words[i], left.from = w, first+1; w == 0 {
 			return false
 		}
@@ -41,6 +41,33 @@ func (e *Encoder) findWords() bool {
 		e.judgeRepeats(left)
 	}
 	return true
+}
+
+// findLiterals gives their words to those of some texts that are short literals, and returns the others. In place of its word, each of those gets what findKey
+// would return, or 0. It has no branch on which a text is, since they come in no order.
+func (e *Encoder) findLiterals(unknown []uint32) (others []uint32) {
+	b, n := e.batch, 0
+	for _, i := range unknown {
+		var w word
+		if int(i) < len(b.infos) && b.infos[i].usual {
+			g := &b.infos[i]
+			w = e.service.table.find(keyIdent(&g.attr, g.keyID).ofFacts()).word
+			size := uint(g.value.len())
+			v := binary.LittleEndian.Uint32(b.buf[g.value.to-4:]) >> (8 * (4 - size) & 31) // a KeyValue is longer than that
+			v = v&0x7f | v>>1&(0x7f<<7) | v>>2&(0x7f<<14) | v>>3&(0x7f<<21)
+			isLiteral := one(w&takesLiterals != 0) & one(size <= 4) & one(v < inlineCode-literalCode)
+			w ^= (w ^ literalWord(w, uint64(v))) & -word(isLiteral)
+			unknown[n], n = i, n+1-int(isLiteral)
+		} else {
+			unknown[n], n = i, n+1
+		}
+		e.words[i] = w
+	}
+	return unknown[:n]
+}
+
+func literalWord(key word, v uint64) word {
+	return key.facts() | choiceLong<<choiceShift | literalCode | word(v)
 }
 
 // A span's tag tells most traces apart. A long trace changes it after so many spans, so that its own values get codes.
@@ -78,9 +105,9 @@ func (e *Encoder) judgeRepeats(spans extent) {
 		i := attrs[at]
 		if s, before := &e.spans[owner], &e.spans[e.lastUses[i]-1]; s.tag != before.tag || s.window != before.window {
 			if e.words[i].choice() == choiceDigest { // other values may have cost it the vote for its last use, which counts only once
-				e.findWord(i, before)
+				e.findWord(i, 0, before)
 			}
-			w := e.findWord(i, s)
+			w := e.findWord(i, 0, s)
 			if w != 0 && w.choice() != choiceDigest {
 				e.words[i] = w
 			}
@@ -101,22 +128,29 @@ func firstMarked(places, marks []uint32) int {
 	return len(places)
 }
 
-// findWord returns the word of a span's text that the service's table lacks, or 0 if it holds a credential.
-func (e *Encoder) findWord(i uint32, s *shapedSpan) word {
+// findWord returns the word of a span's text that the service's table lacks, or 0 if it holds a credential. key is what findKey returns, or 0.
+func (e *Encoder) findWord(i uint32, key word, s *shapedSpan) word {
 	b, t := e.batch, &e.batch.texts[i]
-	simple := int(i) < len(b.infos) && b.infos[i].simple
-	a, keyID := b.readAt(i, new(attr))
-	key := e.findKey(a, keyID, s.tag)
+	var a *attr
+	var simple, numeral bool
+	if int(i) < len(b.infos) {
+		a, simple, numeral = &b.infos[i].attr, b.infos[i].simple, b.infos[i].numeral
+	}
+	if key == 0 {
+		var keyID uint64
+		a, keyID = b.readAt(i, new(attr))
+		key = e.findKey(a, keyID, s.tag)
+	}
 	facts, k := key.facts(), &e.service.keys[key.code()]
 	if key.code() == restOfKeys {
 		k.hash, k.secrecy = xxh3.Hash(b.key(a)), redact.Ordinary.Under(borrow(b.key(a)))
 	}
-	if b.unscreened && e.holdsCredential(t, a, k.secrecy) {
+	if b.unscreened && (!numeral || k.secrecy == redact.Credential) && e.holdsCredential(t, a, k.secrecy) {
 		return 0
 	}
 	if key&takesLiterals != 0 {
 		if v, _ := binary.Uvarint(b.bytes(a.value)); v < inlineCode-literalCode && a.keepable() {
-			return facts | choiceLong<<choiceShift | literalCode | word(v)
+			return literalWord(key, v)
 		}
 	}
 	if a.value.len() == 0 {
@@ -166,12 +200,20 @@ const (
 
 // findKey returns the facts that all values of a's key and type have, with the place of the key's state as the code.
 func (e *Encoder) findKey(a *attr, keyID uint64, trace uint8) word {
-	hash := keyID + (uint64(a.typ)+uint64(max(a.note, unkeepable))<<8)*odd // a made key has a code of its own
-	if w := e.service.table.find(ident{^hash, keyID}).word; w != 0 {
+	id := keyIdent(a, keyID)
+	if w := e.service.table.find(id.ofFacts()).word; w != 0 {
 		return w
 	}
-	return e.addKey(a, ident{hash, keyID}, trace)
+	return e.addKey(a, id, trace)
 }
+
+// keyIdent returns the ident of the entry for a's key and type. A made key has one of its own.
+func keyIdent(a *attr, keyID uint64) ident {
+	return ident{keyID + (uint64(a.typ)+uint64(max(a.note, unkeepable))<<8)*odd, keyID}
+}
+
+// ofFacts returns the ident under which a service's table has the facts of a key.
+func (id ident) ofFacts() ident { return ident{^id.hash, id.check} }
 
 // addKey is findKey for a key that is new to the service.
 func (e *Encoder) addKey(a *attr, id ident, trace uint8) word {
@@ -198,7 +240,7 @@ func (e *Encoder) addKey(a *attr, id ident, trace uint8) word {
 	if facts |= word(keyTagOf(keyHash)) << tagShift; w == 0 {
 		return facts | isKeyless
 	}
-	e.policy.remember(ident{^id.hash, id.check}, facts)
+	e.policy.remember(id.ofFacts(), facts)
 	return facts
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Nearly every byte of a request passes through the functions here. They load a text of any usual
 // length under a mask, where Go needs a loop whose end is often guessed wrong. Each has a twin in Go, which says what it does.
-// journal/one-reading.md has what they gain.
+// journal/from-bytes-to-records.md has what they gain.
 var useVectors = cpu.X86.HasAVX2 && cpu.X86.HasAES && cpu.X86.HasBMI2
 
 // hashKeys has a key of AES for each 16 bytes of a short text. They are fixed, so that the same requests give the same frames.
@@ -25,9 +25,9 @@ var textMasks = func() (masks [256]byte) { //nolint:unused // the assembly reads
 	return masks
 }()
 
-// notSimpleHalves is notSimple as two tables, by a character's low four bits and by its high ones. It is marked if they share a bit.
-var notSimpleHalves = func() (tables [2][16]byte) { //nolint:unused // the assembly reads it
-	for c, marked := range notSimple {
+// notNumeralHalves is notNumeral as two tables, by a character's low four bits and by its high ones. It is marked if they share a bit.
+var notNumeralHalves = func() (tables [2][16]byte) { //nolint:unused // the assembly reads it
+	for c, marked := range notNumeral {
 		tables[0][c&15] |= marked >> 7 << (c >> 4)
 		tables[1][c>>4] = 1 << (c >> 4)
 	}

@@ -140,7 +140,7 @@ done:
 	MOVQ R13, ret+48(FP)
 	RET
 
-// MARKS sets a bit for each byte of a register that is not marked in notSimpleHalves.
+// MARKS sets a bit for each byte of a register that is not marked in notNumeralHalves.
 #define MARKS(from, to) \
 	VPSRLW    $4, from, Y2 \
 	VPAND     Y14, Y2, Y2  \
@@ -166,8 +166,8 @@ TEXT ·describeAVX2(SB), 0, $256-72
 	MOVQ           texts_base+24(FP), SI
 	MOVQ           texts_len+32(FP), R14
 	MOVQ           infos_base+48(FP), DI
-	VBROADCASTI128 ·notSimpleHalves(SB), Y12
-	VBROADCASTI128 ·notSimpleHalves+16(SB), Y13
+	VBROADCASTI128 ·notNumeralHalves(SB), Y12
+	VBROADCASTI128 ·notNumeralHalves+16(SB), Y13
 	MOVL           $15, AX
 	VMOVD          AX, X14
 	VPBROADCASTB   X14, Y14
@@ -272,19 +272,23 @@ ordered:
 	MOVB    AX, (attrInfo_attr+attr_typ)(DI)
 	MOVB    $1, (attrInfo_attr+attr_usual)(DI)
 
+	VPOR      Y0, Y1, Y2
+	VPMOVMSKB Y2, DX
+	SHRL      $6, R13 // 0 unless it has over infoBytes
+	ORL       DX, R13
+	IMULL     BP, R13
+	TESTL     R13, R13
+	SETEQ     attrInfo_simple(DI)
 	MARKS(Y0, AX)
 	MARKS(Y1, DX)
-	ORL       $3, AX // the tag and the size
-	ANDL      DX, AX
-	NOTL      AX
-	VPOR      Y0, Y1, Y1
-	VPMOVMSKB Y1, DX
-	ORL       DX, AX
-	SHRL      $6, R13  // 0 unless it has over infoBytes
-	ORQ       R13, AX
+	SHLQ      $32, DX
+	ORQ       DX, AX
+	NOTQ      AX
+	BZHIQ     R11, AX, AX
+	SHRQ      $2, AX // the tag and the size
 	IMULQ     BP, AX
-	TESTQ     AX, AX
-	SETEQ     attrInfo_simple(DI)
+	ORQ       R13, AX
+	SETEQ     attrInfo_numeral(DI)
 
 	VMOVD R9, X4
 	HASH(R8, R9)

@@ -121,7 +121,10 @@ func skipPlain(text string, end int) int {
 	return max(end, at+1)
 }
 
-// isNumeral reports whether a text has at least eight bytes, and only hexadecimal digits, "-", "." and "/". Such ids are most of the texts that are new to intake.
+// Numerals are characters of which no credential is made, unless its key says that all of a text is one.
+const Numerals = "0123456789abcdefABCDEF-./"
+
+// isNumeral reports whether a text has at least eight bytes, and only Numerals. Such ids are most of the texts that are new to intake.
 // No known word is spelled with those alone, but digits have the hashOf letters, so mayLead would be asked at places that no CPU can guess.
 func isNumeral(text string) bool {
 	const ones, highs = 0x0101010101010101, 0x8080808080808080

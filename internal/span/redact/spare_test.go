@@ -9,15 +9,13 @@ import (
 	"testing"
 )
 
-const numerals = "0123456789abcdefABCDEF-./"
-
 func TestANumeralHasOnlyItsOwnBytes(t *testing.T) {
 	for size := range 26 {
 		for at := range size {
 			for c := range 256 {
-				text := []byte(numerals[:size])
+				text := []byte(Numerals[:size])
 				text[at] = byte(c)
-				if got, want := isNumeral(string(text)), size >= 8 && strings.IndexByte(numerals, byte(c)) >= 0; got != want {
+				if got, want := isNumeral(string(text)), size >= 8 && strings.IndexByte(Numerals, byte(c)) >= 0; got != want {
 					t.Fatalf("%q is a numeral: %t", text, got)
 				}
 			}
@@ -28,7 +26,7 @@ func TestANumeralHasOnlyItsOwnBytes(t *testing.T) {
 // A numeral is not scanned, so nothing that leads to a credential may fit in one.
 func TestNoKnownWordIsANumeral(t *testing.T) {
 	for _, word := range slices.Concat(slices.Concat(known...), formStarts) {
-		if strings.Trim(word, numerals) == "" {
+		if strings.Trim(word, Numerals) == "" {
 			t.Errorf("%q fits in a numeral", word)
 		}
 	}
@@ -138,6 +136,23 @@ func TestALeadIsFoundAnywhereInALongText(t *testing.T) {
 						t.Fatalf("%q between %d and %d spaces: %t", word, before, after, !want)
 					}
 				}
+			}
+		}
+	}
+}
+
+// Intake does not show the scanner a text of Numerals, however short.
+func TestNumeralsHoldNoCredential(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		text := make([]byte, random.IntN(1+random.IntN(64)))
+		for i := range text {
+			text[i] = Numerals[random.IntN(len(Numerals))]
+		}
+		for kind := range Credential {
+			s := scanner{text: string(text), kind: kind, most: 1, quoting: math.MaxUint64}
+			if s.scanAll(); len(s.places) > 0 {
+				t.Fatalf("%q has a credential at %v", text, s.places)
 			}
 		}
 	}
