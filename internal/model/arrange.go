@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/shared"
@@ -29,9 +30,9 @@ type occupier struct {
 	// Of the group at hand, by path.
 	services []uint64
 	cells    []occupiedCell
+	left     []uint32 // for each of its cells with several bands in turn, by band: the places that no span has yet
 
 	// Of the block at hand.
-	left   []uint32 // by element of seats.counts: the places that no span has yet
 	sites  []group.Site
 	scopes []shared.Scope
 }
@@ -48,18 +49,25 @@ type occupiedCell struct {
 // occupy adds the occupants of the group that was counted last.
 func (s *seats) occupy(g *group.Group, p *placer) {
 	paths := s.paths[len(s.paths)-len(g.Paths):]
-	s.cells, s.services, s.left = reuse.Resize(s.cells, len(paths)), reuse.Resize(s.services, len(paths)), reuse.Resize(s.left, len(s.counts))
-	next := len(s.occupants)
+	s.cells, s.services = reuse.Resize(s.cells, len(paths)), reuse.Resize(s.services, len(paths))
+	next, left := len(s.occupants), s.left
 	for i := range paths {
 		c := &s.cells[i]
-		c.next, c.end = next, next+paths[i].occupied(s.counts)
+		paths[i].occupants = paths[i].occupied(s.counts)
+		c.next, c.end = next, next+paths[i].occupants
 		s.services[i], next = uint64(p.rows[g.Paths[i].Row].service), c.end
 	}
 	s.occupants = reuse.Reserve(s.occupants, next-len(s.occupants))[:next]
 	for i := range g.Blocks {
 		b := &g.Blocks[i]
 		for j := range b.Cells {
-			s.beginCell(g, b, &b.Cells[j], &paths[b.Cells[j].Path])
+			cell := &b.Cells[j]
+			c := &s.cells[cell.Path]
+			*c = occupiedCell{Cell: cell, next: c.next, end: c.end, flags: values.Sure}
+			if bands := paths[cell.Path].to - paths[cell.Path].from; bands > 1 {
+				c.begin(left[:bands], !b.KnowsDurations() && len(g.Paths) > 1) // lone spans are in order of duration
+				left = left[bands:]
+			}
 		}
 		s.sites = g.Sites(reuse.Reserve(s.sites[:0], int(b.Spans)), b)
 		s.scopes = g.Scopes(s.scopes, i, s.sites, s.services, &s.sets)
@@ -90,16 +98,10 @@ func (s *seats) occupy(g *group.Group, p *placer) {
 	}
 }
 
-func (s *seats) beginCell(g *group.Group, b *group.Block, cell *group.Cell, at *placedPath) {
-	c := &s.cells[cell.Path]
-	if *c = (occupiedCell{Cell: cell, next: c.next, end: c.end, flags: values.Sure}); at.to == at.from+1 {
-		return
-	}
-	left := s.left[at.from:at.to]
-	clear(left)
-	CountBands(left, g, cell, at.Layout, at.class)
-	if c.band = uint8(max(slices.IndexFunc(left, func(n uint32) bool { return n > 0 }), 0)); left[c.band] < cell.Count {
-		if c.left = left; !b.KnowsDurations() && len(g.Paths) > 1 { // lone spans are in order of duration
+// begin takes the cell's spans in each band, and whether it is open which span is in which.
+func (c *occupiedCell) begin(left []uint32, open bool) {
+	if c.band = uint8(max(slices.IndexFunc(left, func(n uint32) bool { return n > 0 }), 0)); left[c.band] < c.Count {
+		if c.left = left; open {
 			c.flags = values.FirstOfCell
 		}
 	}
@@ -119,7 +121,7 @@ func (at *placedPath) occupied(counts []uint32) (n int) {
 	for _, count := range counts[at.from:at.to] {
 		n += int(count)
 	}
-	if at.Bands(at.class) == 0 {
+	if !at.banded {
 		return min(n, 1)
 	}
 	return n
@@ -127,19 +129,23 @@ func (at *placedPath) occupied(counts []uint32) (n int) {
 
 // keep adds a chunk's occupants to those of their classes.
 func (p *placer) keep(s *seats) {
+	const ahead = 8
 	p.renumbered = p.sets.Merge(p.renumbered, &s.sets)
 	rest := s.occupants
 	for i := range s.paths {
 		at := &s.paths[i]
-		own := rest[:at.occupied(s.counts)]
+		if later := &s.paths[min(i+ahead, len(s.paths)-1)]; later.byClass != nil && later.class >= 0 {
+			prefetch.At(later.byClass, later.class)
+		}
+		own := rest[:at.occupants]
 		if rest = rest[len(own):]; at.class < 0 {
 			continue
 		}
-		if at.occupants == nil {
-			at.occupants = make([][]values.Occupant, at.AllClasses())
+		if at.byClass == nil {
+			at.byClass = make([][]values.Occupant, at.AllClasses())
 		}
-		list := at.occupants[at.class]
-		if need := len(list) + len(own); need > cap(list) && at.Bands(at.class) > 0 {
+		list := at.byClass[at.class]
+		if need := len(list) + len(own); need > cap(list) && at.banded {
 			const trusted = 1 << 10 // times as many as have come, since a damaged layout may say any number
 			list = slices.Grow(list, max(min(int(at.ClassSpans(at.class)), trusted*need), need)-len(list))
 		}
@@ -147,7 +153,7 @@ func (p *placer) keep(s *seats) {
 			o.Set = p.renumbered[o.Set]
 			list = append(list, o)
 		}
-		at.occupants[at.class] = list
+		at.byClass[at.class] = list
 	}
 }
 
@@ -184,23 +190,17 @@ func (p *placer) arrangeOnce() func() ([]arrangement, error) {
 // arrange returns those of the services that have spans in trees, in order.
 func (p *placer) arrange() (all []arrangement, _ error) {
 	for s, placed := range p.services {
-		if placed.occupants != nil {
+		if placed.byClass != nil {
 			all = append(all, arrangement{service: s})
 		}
 	}
 	slices.SortFunc(all, func(a, b arrangement) int { return cmp.Compare(a.service.FirstRow, b.service.FirstRow) })
 	err := background.Each(len(all), func(_, i int) error {
 		s := all[i].service
-		parts, err := all[i].work(values.Trees{Sets: &p.sets, Occupants: p.services[s].occupants})
-		if err != nil {
+		if err := all[i].work(values.Trees{Sets: &p.sets, Occupants: p.services[s].byClass}); err != nil {
 			return fmt.Errorf("the attributes of %q: %w", s.Name, err)
 		}
-		for part, plain := range parts {
-			if len(plain) > 0 {
-				all[i].parts[part] = compressor.EncodeAll(plain, nil)
-			}
-		}
-		p.services[s].occupants = nil
+		p.services[s].byClass = nil
 		return nil
 	})
 	if err != nil {
@@ -209,26 +209,29 @@ func (p *placer) arrange() (all []arrangement, _ error) {
 	return all, nil
 }
 
-// work finds the suspects, and returns the parts. If its counts cannot be derived, which only a bug would cause, there are none.
+// work finds the suspects, and makes the parts. If its counts cannot be derived, which only a bug would cause, there are none.
 // Its attributes are then unknown, as every answer about them says, and the rest of the model still counts.
-func (a *arrangement) work(trees values.Trees) (parts [arrangedParts][]byte, _ error) {
+func (a *arrangement) work(trees values.Trees) error {
 	s := a.service
 	block, words, err := s.valueBlock()
 	rows, failed := s.Rows()
 	if err = cmp.Or(err, failed); err != nil {
-		return parts, err
+		return err
 	}
 	defer background.Admit()() // only now, as the block may have had to cross the link
-	table, made, err := values.Arrange(block, s.model.format.Values, words, trees)
+	err = values.Arrange(block, s.model.format.Values, words, trees, func(table *values.Table, made values.Arrangement) {
+		a.suspects = table.Suspects(rows)
+		for part, plain := range [...][]byte{made.Tuples, made.Aims, made.Derived} {
+			if len(plain) > 0 {
+				a.parts[part] = compressed(plain)
+			}
+		}
+	})
 	if errors.Is(err, values.ErrNotDerived) {
 		slog.Error("a service's attributes cannot be read from its model", "service", s.Name, "error", err)
-		return parts, nil
+		return nil
 	}
-	if err != nil {
-		return parts, err
-	}
-	a.suspects = table.Suspects(rows)
-	return [...][]byte{made.Tuples, made.Aims, made.Derived}, nil
+	return err
 }
 
 // Arranged reports whether trees decide any of the model's tuples.

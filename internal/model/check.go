@@ -180,7 +180,9 @@ func (m *Model) DecodeDetails() error {
 // decodeDetails decodes those of a service's values and stacks that lie in a stretch, and adds their samples to t.
 func (s *Service) decodeDetails(in stretchOfFile, t *Totals) error {
 	if in.has(s.attrBlob) {
-		if _, err := s.decodeShipped(); err != nil && !errors.Is(err, values.ErrLeftOut) {
+		room := values.Rooms.Get()
+		_, err := s.decodeShipped(room)
+		if values.Rooms.Put(room); err != nil && !errors.Is(err, values.ErrLeftOut) {
 			return fmt.Errorf("the attributes of %q: %w", s.Name, err)
 		}
 	}

@@ -212,7 +212,7 @@ func (b *bill) addKeys(keys cost.Keys) error {
 	for _, w := range b.words {
 		add(w.key, w.bytes)
 	}
-	table, err := b.DecodeValues()
+	table, err := b.DecodeValues(nil)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -110,13 +111,20 @@ type verdict struct {
 	above   call.Above
 }
 
-func (g graph) judge(trees *group.Group) Verdicts {
-	return Judge(trees, func(path int32) *call.Span { return g.span(trees.Paths[path].Row) })
+func (g graph) judge(trees *group.Group) Verdicts { return g.judgeInto(new(Verdicts), trees) }
+
+// judgeInto is judge in the memory of the last verdicts that it put into v.
+func (g graph) judgeInto(v *Verdicts, trees *group.Group) Verdicts {
+	return v.judge(trees, func(path int32) *call.Span { return g.span(trees.Paths[path].Row) })
 }
 
 // Judge applies package call to a group, given the span of each path.
 func Judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
-	v := Verdicts{trees, spanOf, make([]bool, len(trees.Shapes)), make([]verdict, len(trees.Paths))}
+	return new(Verdicts).judge(trees, spanOf)
+}
+
+func (v *Verdicts) judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
+	*v = Verdicts{trees, spanOf, reuse.Zeroed(v.open, 2*len(trees.Shapes)), reuse.Resize(v.paths, len(trees.Paths))}
 	for i, p := range trees.Paths {
 		own, is := spanOf(int32(i)), verdict{loose: trees.Fragment, above: call.Above{Missing: trees.Fragment}}
 		if p.Parent >= 0 {
@@ -129,9 +137,10 @@ func Judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
 		}
 		v.paths[i] = verdict{is.making.With(int32(i), own, p.Status == span.StatusError), is.entered, is.loose && own.MayBePart(), is.above}
 	}
-	answered := make([]bool, len(trees.Shapes))
+	answered := v.open[len(trees.Shapes):]
+	v.open = v.open[:len(trees.Shapes)]
 	for i, s := range trees.Shapes {
-		m := v.paths[s.Path].making
+		m := &v.paths[s.Path].making
 		for j := 0; m.Span != nil && j < len(s.Children) && !answered[i]; j++ {
 			shape := s.Children[j].Shape
 			child := spanOf(trees.Shapes[shape].Path)
@@ -139,7 +148,7 @@ func Judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
 		}
 		v.open[i] = v.leads(s.Path) && !answered[i]
 	}
-	return v
+	return *v
 }
 
 func (v Verdicts) leads(path int32) bool {

@@ -35,12 +35,13 @@ func (a *Adder) AddLabelled(s *Service, fn func(*Labelled)) {
 	}
 	a.labelled.runs(s, &a.notes, compare, func(run []found) {
 		n := &run[0]
-		l := Labelled{End: a.end(n.own), Label: n.label, Coarsened: a.coarsened(n.own) || guessed(run)}
+		l := &a.spans
+		*l = Labelled{End: a.end(n.own), Label: n.label, Coarsened: a.coarsened(n.own) || guessed(run)}
 		if n.label&(call.FromParent|call.FromOwn) != 0 {
 			l.Parent = a.rows[n.parent]
 		}
 		l.Count, l.Durations, l.Error = a.total(run)
-		fn(&l)
+		fn(l)
 	})
 }
 

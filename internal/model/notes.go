@@ -67,6 +67,7 @@ type noter struct {
 	outcomes, ofCells []outcome // by shape, and by path
 	used, seen        []bool    // likewise
 	todo              []group.Run
+	verdicts          Verdicts
 }
 
 func (w *noter) add(u *unpacked, v Verdicts) {

@@ -13,6 +13,16 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
+var compressing reuse.Pool[[]byte]
+
+// compressed returns some bytes compressed, in no more memory than they then need.
+func compressed(plain []byte) []byte {
+	buf := compressing.Get()
+	defer compressing.Put(buf)
+	*buf = compressor.EncodeAll(plain, (*buf)[:0])
+	return slices.Clone(*buf)
+}
+
 // packedChunk is a chunk's groups as the query index holds them, but for what depends on the chunks before.
 type packedChunk struct {
 	compress    bool
@@ -140,7 +150,7 @@ func (w *queryIndexWriter) add(c *packedChunk) {
 // endChunk is called once all of a chunk's groups have been added.
 func (w *queryIndexWriter) endChunk() {
 	w.byChunk.add(w.file, w.dictionary)
-	w.byChunk.add(w.file, compressor.EncodeAll(w.preface, nil))
+	w.byChunk.add(w.file, compressed(w.preface))
 	w.dictionary, w.preface = nil, w.preface[:0]
 }
 

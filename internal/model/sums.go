@@ -77,7 +77,7 @@ func (m *Model) Tally(into *scratch.File) (*Tally, error) {
 		w.graph, w.notes, w.bins = g, w.notes[:0], w.bins[:0]
 		found := Ends{packed: &ends[chunk]}
 		for u := range groups {
-			v := g.judge(u.Group.Group)
+			v := g.judgeInto(&w.verdicts, u.Group.Group)
 			w.add(u, v)
 			found.add(g, u, v)
 		}
@@ -114,7 +114,8 @@ type Adder struct {
 	*Tally
 	notes   []found
 	kept    reuse.Slab[found] // the notes of calling spans, for Parts
-	dense   hist.Dense
+	sparse  hist.Sparse
+	spans   Labelled // see AddLabelled
 	buckets reuse.Slab[hist.Bucket]
 	scratch hist.Histogram
 }
@@ -185,13 +186,13 @@ func (a *Adder) total(notes []found) (count uint64, durations hist.Histogram, bo
 				at++
 				spans = n.bins[at]
 			}
-			a.dense.Count(index, uint64(spans))
+			a.sparse.Count(index, uint64(spans))
 		}
 	}
 	if bound = MinError; scale < hist.FineScale {
 		bound = max(bound, errorAt(scale))
 	}
-	a.scratch = a.dense.Take(a.scratch)
+	a.scratch = a.sparse.Take(a.scratch)
 	return count, a.buckets.Clone(a.scratch), bound
 }
 

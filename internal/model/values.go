@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/legacy/attrs"
@@ -86,7 +87,10 @@ func (s *Service) Values() (values.Reader, error) {
 }
 
 // DecodeValues is Values for a reader that goes through every service once. The model does not keep the result.
-func (s *Service) DecodeValues() (values.Reader, error) { return s.decodeValues(new(atomic.Int64)) }
+// If room is not nil, the result is only for counting, and is valid until that is used again.
+func (s *Service) DecodeValues(room *values.Room) (values.Reader, error) {
+	return s.decodeWith(room, s.restorer(new(atomic.Int64)))
+}
 
 // From encoded bytes to memory; see journal/bugs/W401-values-undercounted.md.
 const (
@@ -120,20 +124,24 @@ func (s *Service) valueBlock() ([]byte, *values.Words, error) {
 }
 
 // decodeShipped decodes the service's attributes from the model alone. That may give values.ErrLeftOut.
-func (s *Service) decodeShipped() (values.Reader, error) {
-	return s.decodeWith(func([]byte) ([]byte, error) { return nil, values.ErrLeftOut })
+func (s *Service) decodeShipped(room *values.Room) (values.Reader, error) {
+	return s.decodeWith(room, func([]byte) ([]byte, error) { return nil, values.ErrLeftOut })
 }
 
 // decodeValues takes any counts that follow from the trees from the query index, and adds their memory to bytes.
 func (s *Service) decodeValues(bytes *atomic.Int64) (values.Reader, error) {
-	return s.decodeWith(func(block []byte) ([]byte, error) {
+	return s.decodeWith(nil, s.restorer(bytes))
+}
+
+func (s *Service) restorer(bytes *atomic.Int64) func(block []byte) ([]byte, error) {
+	return func(block []byte) ([]byte, error) {
 		derived, err := s.arranged(arrangedCounts, bytes)
 		bytes.Add(tableExpansion * int64(len(derived)))
 		return values.Restore(block, derived), err
-	})
+	}
 }
 
-func (s *Service) decodeWith(restore func(block []byte) ([]byte, error)) (values.Reader, error) {
+func (s *Service) decodeWith(room *values.Room, restore func(block []byte) ([]byte, error)) (values.Reader, error) {
 	m := s.model
 	block, words, err := s.valueBlock()
 	if err != nil {
@@ -142,10 +150,13 @@ func (s *Service) decodeWith(restore func(block []byte) ([]byte, error)) (values
 	if m.format.NoDimensions {
 		return attrs.Decode(block, words, m.usage)
 	}
-	table, err := values.Decode(block, m.format.Values, words, m.usage)
+	if m.hidden.asked { // hiding needs a whole table
+		room = nil
+	}
+	table, err := room.Decode(block, m.format.Values, words, m.usage)
 	if errors.Is(err, values.ErrLeftOut) {
 		if block, err = restore(block); err == nil {
-			table, err = values.Decode(block, m.format.Values, words, m.usage)
+			table, err = room.Decode(block, m.format.Values, words, m.usage)
 		}
 	}
 	if err != nil {
@@ -178,9 +189,11 @@ func CountBands(counts []uint32, g *group.Group, c *group.Cell, layout *values.L
 		counts[0] += c.Count
 		return
 	}
+	grid, band := g.Grid(c.Path), 0
 	for _, bin := range c.Bins {
-		lo, _ := g.Grid(c.Path).Bounds(bin.Bucket)
-		counts[layout.Band(class, lo)] += bin.Count
+		lo, _ := grid.Bounds(bin.Bucket)
+		band = layout.BandFrom(class, band, lo)
+		counts[band] += bin.Count
 	}
 }
 
@@ -204,8 +217,8 @@ type seats struct {
 
 type placed struct {
 	*values.Layout
-	next      []uint32            // by values.Layout.FirstBand
-	occupants [][]values.Occupant // by class
+	next    []uint32 // by values.Layout.FirstBand
+	byClass [][]values.Occupant
 }
 
 // placedRow has all that is needed of a row in one place.
@@ -219,7 +232,10 @@ type placedRow struct {
 type placedPath struct {
 	*placed
 	class, from, to int // its counts
-
+	// These are of its class, which the one goroutine that writes the query index would otherwise have to fetch from memory.
+	firstBand int
+	banded    bool // see values.Layout.Bands
+	occupants int  // see occupied
 }
 
 func newPlacer(g graph) (*placer, error) {
@@ -253,14 +269,29 @@ func (p *placer) count(s *seats, g *group.Group) {
 		at := placedPath{placed: row.placed, from: len(s.counts)}
 		at.class = at.ClassAmong(int(row.classes[path.Status]), int(row.classes[path.Status+1]), s.windows[i], s.callers[path.Parent+1])
 		s.callers = append(s.callers, row.caller)
-		s.counts = append(s.counts, make([]uint32, max(at.Bands(at.class), 1))...)
+		bands := at.Bands(at.class)
+		if at.banded = bands > 0; at.class >= 0 {
+			at.firstBand = at.FirstBand(at.class)
+		}
+		s.counts = append(s.counts, make([]uint32, max(bands, 1))...)
 		at.to = len(s.counts)
 		s.paths = append(s.paths, at)
 	}
+	s.left = s.left[:0]
 	for _, b := range g.Blocks {
 		for i := range b.Cells {
 			at := &s.paths[first+int(b.Cells[i].Path)]
-			CountBands(s.counts[at.from:at.to], g, &b.Cells[i], at.Layout, at.class)
+			counts := s.counts[at.from:at.to]
+			if len(counts) == 1 {
+				counts[0] += b.Cells[i].Count
+				continue
+			}
+			s.left = reuse.Extend(s.left, len(s.left)+len(counts))
+			own := s.left[len(s.left)-len(counts):]
+			CountBands(own, g, &b.Cells[i], at.Layout, at.class)
+			for band, n := range own {
+				counts[band] += n
+			}
 		}
 	}
 }
@@ -271,9 +302,9 @@ func (at *placedPath) take(dst []byte, counts []uint32) []byte {
 	if at.class < 0 {
 		return append(dst, 0)
 	}
-	next := at.next[at.FirstBand(at.class):]
+	next := at.next[at.firstBand:]
 	if len(counts) == 1 {
-		if next[0] += counts[0]; at.Bands(at.class) == 0 {
+		if next[0] += counts[0]; !at.banded {
 			return append(dst, 0)
 		}
 		return binary.AppendUvarint(dst, 2+uint64(next[0]-counts[0]))

@@ -32,6 +32,10 @@ func (r *Reader) Fail(what string) {
 
 // Uvarint reads an unsigned varint.
 func (r *Reader) Uvarint() uint64 {
+	if b := r.b; len(b) > 0 && b[0] < 0x80 {
+		r.b = b[1:]
+		return uint64(b[0])
+	}
 	v, n := binary.Uvarint(r.b)
 	if n <= 0 {
 		r.Fail("bad varint")

@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/values"
@@ -109,7 +110,8 @@ func (w *writer) addValues(m *model.Model, sums Source) error {
 		}
 	}
 	w.packed[Values] = true
-	return background.Each(sums.Len(), func(_, i int) error {
+	workers := make([]valueCounts, background.Cores())
+	return background.Each(sums.Len(), func(worker, i int) error {
 		service, spans, wanted := sums.Service(i), map[time.Time]uint64{}, false
 		err := sums.scan(brief, Brief, service, everyWindow, func(r *Row) {
 			spans[r.Window] += r.Value(false).Count
@@ -118,7 +120,8 @@ func (w *writer) addValues(m *model.Model, sums Source) error {
 		if err != nil || !wanted {
 			return err
 		}
-		counts := new(valueCounts)
+		counts := &workers[worker]
+		counts.rows = counts.rows[:0]
 		err = counts.addModel(m, service, spans, sums.Keep)
 		blocks[i][Values] = blockOf(Values, counts.rows)
 		return err
@@ -126,7 +129,10 @@ func (w *writer) addValues(m *model.Model, sums Source) error {
 }
 
 // valueCounts is one service's rows of the table Values. Several may have one key, until they are compacted.
-type valueCounts struct{ rows []byte }
+type valueCounts struct {
+	rows  []byte
+	pairs reuse.Slab[pairTally]
+}
 
 // addModel adds a service's values in the windows that are to be kept, given its spans in each of the model's windows.
 func (all *valueCounts) addModel(m *model.Model, service string, spans map[time.Time]uint64, keep func(window time.Time) bool) error {
@@ -135,7 +141,9 @@ func (all *valueCounts) addModel(m *model.Model, service string, spans map[time.
 		return err
 	}
 	rows, err := s.Rows()
-	reader, failed := s.DecodeValues()
+	room := values.Rooms.Get()
+	defer values.Rooms.Put(room)
+	reader, failed := s.DecodeValues(room)
 	if err = cmp.Or(err, failed); err != nil {
 		return err
 	}
@@ -168,10 +176,12 @@ func outcome(status span.Status) span.Status {
 
 // valueTally adds up one model's values of a service. A model has millions of counts, so each costs one look-up, and names are made only at the end.
 type valueTally struct {
-	keys   []Key // without their names; counts are by the index here
+	keys   []Key        // without their names; counts are by the index here
+	pairs  []*pairTally // in order of first use, or in that of a values.Table
 	byPair map[*span.Pair]*pairTally
 	byKey  map[string]*attributeTally
 	spans  []uint64
+	memory *reuse.Slab[pairTally]
 
 	// The spans at hand have one row and status.
 	key     int
@@ -180,9 +190,11 @@ type valueTally struct {
 }
 
 type pairTally struct {
+	pair      *span.Pair
 	attribute *attributeTally
 	spans     []uint64
-	row       int // one that has the pair
+	row       int  // one that has the pair
+	listed    bool // see readTable
 }
 
 type attributeTally struct {
@@ -191,10 +203,11 @@ type attributeTally struct {
 	inexact bool
 }
 
-func addAt(counts []uint64, i int, n uint64) []uint64 {
-	counts = append(counts, make([]uint64, max(i+1-len(counts), 0))...)
-	counts[i] += n
-	return counts
+func addAt(counts *[]uint64, i int, n uint64) {
+	if i >= len(*counts) {
+		*counts = reuse.Extend(*counts, i+1)
+	}
+	(*counts)[i] += n
 }
 
 // begin starts on some spans of a row, whose values follow.
@@ -204,45 +217,75 @@ func (t *valueTally) begin(row *span.Row, status span.Status, spans uint64) {
 	if t.key = slices.Index(t.keys, k); t.key < 0 {
 		t.key, t.keys = len(t.keys), append(t.keys, k)
 	}
-	t.spans, t.inGroup = addAt(t.spans, t.key, spans), spans
+	addAt(&t.spans, t.key, spans)
+	t.inGroup = spans
 }
 
 func (t *valueTally) end() {
 	for _, a := range t.seen { // a span may have several values
-		a.spans, a.inGroup = addAt(a.spans, t.key, min(a.inGroup, t.inGroup)), 0
+		addAt(&a.spans, t.key, min(a.inGroup, t.inGroup))
+		a.inGroup = 0
 	}
 	t.seen = t.seen[:0]
 }
 
-func (t *valueTally) add(row int, pair *span.Pair, spans uint64) *attributeTally {
+// of returns the tally of a pair that a row has.
+func (t *valueTally) of(row int, pair *span.Pair) *pairTally {
 	p := t.byPair[pair]
 	if p == nil {
 		if t.byKey[pair.Key] == nil {
 			t.byKey[pair.Key] = new(attributeTally)
 		}
-		p = &pairTally{attribute: t.byKey[pair.Key], row: row}
-		t.byPair[pair] = p
+		p = &t.memory.Take(1)[0]
+		*p = pairTally{pair: pair, attribute: t.byKey[pair.Key], spans: p.spans[:0], row: row}
+		t.byPair[pair], t.pairs = p, append(t.pairs, p)
 	}
+	return p
+}
+
+func (t *valueTally) add(p *pairTally, spans uint64) {
 	if p.attribute.inGroup == 0 {
 		t.seen = append(t.seen, p.attribute)
 	}
-	p.spans, p.attribute.inGroup = addAt(p.spans, t.key, spans), p.attribute.inGroup+spans
-	return p.attribute
+	addAt(&p.spans, t.key, spans)
+	p.attribute.inGroup += spans
+}
+
+func (t *valueTally) readTable(table *values.Table, rows []*span.Row) {
+	row, pairs := 0, table.Pairs()
+	byPlace := make([]*pairTally, len(pairs))
+	table.TallyPlaces(func(at int, status span.Status, spans uint32) {
+		if row = at; row < len(rows) {
+			t.begin(rows[row], status, uint64(spans))
+		}
+	}, func(place, spans uint32) {
+		if row >= len(rows) {
+			return
+		}
+		if byPlace[place] == nil {
+			byPlace[place] = t.of(row, pairs[place])
+		}
+		t.add(byPlace[place], uint64(spans))
+	})
+	// Like values then follow each other, which makes their rows quicker to compress and to sort.
+	t.pairs = t.pairs[:0]
+	for _, p := range byPlace {
+		if p != nil && !p.listed {
+			p.listed, t.pairs = true, append(t.pairs, p)
+		}
+	}
 }
 
 // read goes through a service's values. Only a values.Table tallies whole numbers, so an older reader is asked for each row and key.
 func (t *valueTally) read(reader values.Reader, rows []*span.Row) {
 	defer t.end()
-	_, whole := reader.(*values.Table)
+	if table, ok := reader.(*values.Table); ok {
+		t.readTable(table, rows)
+		return
+	}
 	totals := make([][span.StatusError + 1]uint64, len(rows))
 	reader.Tally(func(row int, status span.Status, pair *span.Pair, _ bool, spans float64) {
-		switch {
-		case row >= len(rows):
-		case whole && pair == nil:
-			t.begin(rows[row], status, uint64(spans))
-		case whole:
-			t.add(row, pair, uint64(spans))
-		case pair == nil:
+		if row < len(rows) && pair == nil {
 			totals[row][outcome(status)] += uint64(spans)
 		}
 	})
@@ -262,15 +305,17 @@ func (t *valueTally) readRow(reader values.Reader, row int, status span.Status, 
 		counts, exact := reader.Counts(row, attribute)
 		for _, c := range counts {
 			if outcome(c.Status) == status {
-				a := t.add(row, c.Pair, c.Spans)
-				a.inexact = a.inexact || !exact
+				p := t.of(row, c.Pair)
+				t.add(p, c.Spans)
+				p.attribute.inexact = p.attribute.inexact || !exact
 			}
 		}
 	}
 }
 
 func (all *valueCounts) add(reader values.Reader, rows []*span.Row, exact bool) {
-	t := &valueTally{byPair: map[*span.Pair]*pairTally{}, byKey: map[string]*attributeTally{}}
+	all.pairs.Reset()
+	t := &valueTally{memory: &all.pairs, byPair: map[*span.Pair]*pairTally{}, byKey: map[string]*attributeTally{}}
 	t.read(reader, rows)
 	count := func(name string, spans []uint64, sure bool) {
 		for i, n := range spans {
@@ -282,8 +327,8 @@ func (all *valueCounts) add(reader values.Reader, rows []*span.Row, exact bool) 
 	}
 	_, whole := reader.Counts(0, "")
 	count(valueName("", AllSpans, ""), t.spans, whole)
-	for stored, p := range t.byPair {
-		pair := values.Blanked(stored)
+	for _, p := range t.pairs {
+		pair := values.Blanked(p.pair)
 		role, sure := WithValue, true
 		if pair.Opaque { // it may stand for spans of the values that are listed
 			_, sure = reader.Counts(p.row, pair.Key)
@@ -336,8 +381,9 @@ func foldRareValues(t *tally) {
 	}
 	byAttribute := map[string][]*tallied{}
 	for i := range t.keys {
-		if attribute, role, _ := ValueOf([]byte(t.keys[i].Name)); role == WithValue || role == WithUnknown {
-			byAttribute[string(attribute)] = append(byAttribute[string(attribute)], &t.keys[i])
+		name := t.keys[i].Name
+		if from, to := bytesAt(name, 0); to < len(name) && (ValueRole(name[to]) == WithValue || ValueRole(name[to]) == WithUnknown) {
+			byAttribute[name[from:to]] = append(byAttribute[name[from:to]], &t.keys[i])
 		}
 	}
 	folded := map[Key]uint64{}

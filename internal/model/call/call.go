@@ -138,7 +138,10 @@ func targetOf(row *span.Row) (Target, string) {
 
 // ServiceAt returns the service that a peer's name would mean, and its namespace if that is a name of Kubernetes.
 func ServiceAt(peer string) (service, namespace string) {
-	before, _, ok := strings.Cut(peer+".", ".svc.")
+	before, _, ok := strings.Cut(peer, ".svc.")
+	if !ok {
+		before, ok = strings.CutSuffix(peer, ".svc")
+	}
 	if !ok {
 		return peer, ""
 	}

@@ -28,6 +28,7 @@ type Reader struct {
 	usage       Usage
 	charged     float64 // the position up to which usage is counted
 	err         error
+	unusual     bool // it has old, usage or err, which each read would otherwise have to look for
 }
 
 // NewReader returns a reader of a block. What it returns does not alias the block.
@@ -64,7 +65,7 @@ func (r *Reader) Reset(block []byte) {
 	if isOld(block) {
 		r.old = &oldReader{Reader: r, contexts: make([]*oldContext, len(columnNames))}
 	}
-	if in.Len() > 0 {
+	if r.unusual = r.err != nil || r.old != nil; in.Len() > 0 {
 		r.openText(in.Byte(), in.Take(in.Len()))
 	}
 }
@@ -83,7 +84,11 @@ func (r *Reader) openText(form byte, stored []byte) {
 
 // Measure makes the reader add the bytes that it reads to u, by column, until
 // the next Reset. It does nothing if u is nil.
-func (r *Reader) Measure(u Usage) { r.usage, r.charged = u, r.position() }
+func (r *Reader) Measure(u Usage) {
+	if r.usage = u; u != nil {
+		r.charged, r.unusual = r.position(), true
+	}
+}
 
 // position is the number of bytes read.
 func (r *Reader) position() float64 {
@@ -108,7 +113,7 @@ func (r *Reader) Err() error { return r.err }
 // Fail records that what was read makes no sense.
 func (r *Reader) Fail(what string) {
 	if r.err == nil {
-		r.err = fmt.Errorf("%w: %s", codec.ErrCorrupt, what)
+		r.err, r.unusual = fmt.Errorf("%w: %s", codec.ErrCorrupt, what), true
 	}
 }
 
@@ -154,6 +159,8 @@ func (r *Reader) flag(o *odds) bool {
 // Bool reads what Writer.Bool wrote.
 func (r *Reader) Bool(c Column) (v bool) {
 	switch {
+	case !r.unusual:
+		return r.flag(&r.contexts.get(c).flag)
 	case r.err != nil:
 	case r.old != nil:
 		v = r.old.flag(c)
@@ -210,7 +217,12 @@ func (r *Reader) Int(c Column) int64 {
 // Below reads what Writer.Uint wrote, and fails unless it is less than n. After
 // a failure it returns 0, which is no valid index if n is 0.
 func (r *Reader) Below(c Column, n int) int {
-	v := r.Uint(c)
+	var v uint64
+	if x := r.contexts.byNumber[c.base]; x == nil || r.unusual {
+		v = r.Uint(c)
+	} else if v = uint64(r.symbol(&x.first)); v >= direct { // most of a model is read here, and so saves a call
+		v = r.large(x, int(v))
+	}
 	if v >= uint64(max(n, 0)) {
 		r.Fail("index out of range")
 		return 0

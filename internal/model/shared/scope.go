@@ -122,8 +122,11 @@ func (p Pair) hash() uint64 { return stitch.Mix(uint64(p.Key)<<32 | uint64(p.Val
 type Sets struct {
 	numbers reuse.Numbers // by the sum of their pairs' hashes
 	sets    []set         // from 1
-	pairs   []Pair
+	pages   [][]Pair      // a model's take 70 MB, which one list would copy several times as it grew
+	used    uint32        // the pairs in the pages, and the gaps at their ends
 }
+
+const pagePairs = 1 << 11
 
 type set struct {
 	hash     uint64
@@ -138,7 +141,8 @@ func (s *Sets) Pairs(of Set) []Pair {
 	if of == 0 {
 		return nil
 	}
-	return s.pairs[s.sets[of].from:s.sets[of].to]
+	from, to := s.sets[of].from, s.sets[of].to
+	return s.pages[from/pagePairs][from%pagePairs:][:to-from]
 }
 
 // Prefetch begins to load what Pairs will need of the sets that follow the first in a list.
@@ -146,12 +150,12 @@ func (s *Sets) Prefetch(list []Set) {
 	const ahead = 8
 	if len(list) > 2*ahead && list[ahead] != 0 {
 		prefetch.At(s.sets, int(list[2*ahead]))
-		prefetch.At(s.pairs, int(s.sets[list[ahead]].from))
+		prefetch.At(s.Pairs(list[ahead]), 0)
 	}
 }
 
 // Reset forgets all sets.
-func (s *Sets) Reset() { s.sets, s.pairs = s.sets[:0], s.pairs[:0] }
+func (s *Sets) Reset() { s.sets, s.used = s.sets[:0], 0 }
 
 func (s *Sets) number(hash uint64, pairs []Pair) Set {
 	if len(s.sets) == 0 {
@@ -159,9 +163,18 @@ func (s *Sets) number(hash uint64, pairs []Pair) Set {
 		s.numbers.Reset(0)
 	}
 	n := s.numbers.Add(hash, uint32(len(s.sets)))
-	if from := uint32(len(s.pairs)); int(n) == len(s.sets) {
-		s.sets, s.pairs = append(s.sets, set{hash, from, from + uint32(len(pairs))}), append(reuse.Reserve(s.pairs, len(pairs)), pairs...)
+	if int(n) < len(s.sets) {
+		return Set(n)
 	}
+	from := s.used
+	if int(from%pagePairs)+len(pairs) > pagePairs {
+		from += pagePairs - from%pagePairs
+	}
+	if int(from/pagePairs) == len(s.pages) {
+		s.pages = append(s.pages, make([]Pair, pagePairs))
+	}
+	s.used = from + uint32(copy(s.pages[from/pagePairs][from%pagePairs:], pairs))
+	s.sets = append(reuse.Reserve(s.sets, 1), set{hash, from, s.used})
 	return Set(n)
 }
 

@@ -26,8 +26,10 @@ type aimer struct {
 	cells          []aimedCell
 	ranked         []int32       // the occupants that are not Sure, those of the slowest trees first
 	waiting        []int32       // those of them that stand out, and have no level yet
+	waitingIn      []int32       // the cell of each of those
 	levels         []int32       // of all cells, the slowest first
 	unsorted, next []int32       // see descend
+	keys           []uint8       // likewise
 	numbers        reuse.Numbers // of the distinct aims
 	numbered       []uint16
 	holders        []int32 // by level
@@ -56,6 +58,7 @@ type aimedFactor struct {
 type aimedCell struct {
 	first, end int32 // its occupants
 	free       int32 // its levels from here on have been given
+	inBand     int32 // its free levels in the band at hand
 	others     int32 // its occupants that do not stand out, less the levels that have been left for them
 }
 
@@ -153,6 +156,10 @@ func (a *aimer) meetQuotas(occupants []Occupant, bands int) {
 		}
 	}
 	a.descend(a.levels, bands, func(i int32) uint8 { return occupants[i].Band })
+	a.waitingIn = a.waitingIn[:0]
+	for _, i := range a.waiting {
+		a.waitingIn = append(a.waitingIn, a.cellOf[i])
+	}
 	for band, rest := bands-1, a.levels; len(a.waiting) > 0; band-- {
 		for i := range a.factors {
 			f := &a.factors[i]
@@ -163,28 +170,59 @@ func (a *aimer) meetQuotas(occupants []Occupant, bands int) {
 		// The band's levels are left for the others, unless one that stands out takes them. A cell with too few others chooses first.
 		n := 0
 		for ; n < len(rest) && int(occupants[rest[n]].Band) == band; n++ {
-			a.cells[a.cellOf[rest[n]]].others--
+			c := &a.cells[a.cellOf[rest[n]]]
+			c.others, c.inBand = c.others-1, c.inBand+1
 		}
-		for pass := 0; pass < 3 && n > 0; pass++ {
-			a.waiting = slices.DeleteFunc(a.waiting, func(i int32) bool {
-				c := &a.cells[a.cellOf[i]]
-				if c.free == c.first || int(occupants[c.free-1].Band) != band || pass != 1 && c.others >= 0 || pass < 2 && !a.isOwed(i) {
-					return false
-				}
-				for j := range a.factors {
-					a.factors[j].owed[a.factors[j].subsets[i]]--
-				}
-				c.free, c.others = c.free-1, c.others+1
-				a.holders[c.free], a.bands[i] = i, uint8(band)
-				return true
-			})
+		for pass := range 3 {
+			takes := func(level int32) bool {
+				c := &a.cells[a.cellOf[level]]
+				return c.inBand > 0 && (pass == 1 || c.others < 0)
+			}
+			if slices.ContainsFunc(rest[:n], takes) && (pass == 2 || a.owesAny()) {
+				a.giveLevels(uint8(band), pass == 1, pass < 2)
+			}
 		}
 		for _, level := range rest[:n] {
-			a.cells[a.cellOf[level]].free = level
+			c := &a.cells[a.cellOf[level]]
+			c.free, c.inBand = level, 0
 		}
 		rest = rest[n:]
 	}
 	a.giveByRank(occupants)
+}
+
+// giveLevels gives a band's free levels to those that wait. Unless it is for any cell, it is for those with too few others.
+func (a *aimer) giveLevels(band uint8, anyCell, onlyOwed bool) {
+	kept, cells, waiting, waitingIn := 0, a.cells, a.waiting, a.waitingIn[:len(a.waiting)]
+	for at, i := range waiting {
+		c := &cells[waitingIn[at]]
+		if c.inBand == 0 || !anyCell && c.others >= 0 || onlyOwed && !a.isOwed(i) {
+			waiting[kept], waitingIn[kept], kept = i, waitingIn[at], kept+1
+			continue
+		}
+		for j := range a.factors {
+			a.factors[j].owed[a.factors[j].subsets[i]]--
+		}
+		c.free, c.inBand, c.others = c.free-1, c.inBand-1, c.others+1
+		if a.holders[c.free], a.bands[i] = i, band; onlyOwed && !a.owesAny() {
+			copy(waitingIn[kept:], waitingIn[at+1:])
+			kept += copy(waiting[kept:], waiting[at+1:])
+			break
+		}
+	}
+	a.waiting = waiting[:kept]
+}
+
+// owesAny reports whether isOwed may be true of an occupant that stands out.
+func (a *aimer) owesAny() bool {
+	for i := range a.factors {
+		for p, owed := range a.factors[i].owed {
+			if owed > 0 && a.factors[i].strong[p] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // apart returns the causes in which a subset differs from the usual one.
@@ -206,17 +244,18 @@ const Ranks = 64
 
 // descend sorts a list by keys that are under some bound, the highest first.
 func (a *aimer) descend(list []int32, bound int, key func(int32) uint8) {
-	a.unsorted, a.next = append(a.unsorted[:0], list...), reuse.Zeroed(a.next, bound)
-	for _, i := range list {
-		a.next[key(i)]++
+	a.unsorted, a.next, a.keys = append(a.unsorted[:0], list...), reuse.Zeroed(a.next, bound), reuse.Resize(a.keys, len(list))
+	next, keys := a.next, a.keys[:len(list)]
+	for at, i := range list {
+		keys[at] = key(i)
+		next[keys[at]]++
 	}
 	for k, before := bound-1, int32(0); k >= 0; k-- {
-		a.next[k], before = before, before+a.next[k]
+		next[k], before = before, before+next[k]
 	}
-	for _, i := range a.unsorted {
-		next := &a.next[key(i)]
-		list[*next] = i
-		*next++
+	for at, i := range a.unsorted[:len(keys)] {
+		list[next[keys[at]]] = i
+		next[keys[at]]++
 	}
 }
 
@@ -289,7 +328,7 @@ func (a *aimer) aimOf(i int) Aim {
 
 // appendAims appends a class's distinct aims, and which of them each of its places has.
 func (a *aimer) appendAims(dst []byte, places []place) []byte {
-	var distinct []byte
+	distinct := make([]byte, 0, 32*aimBytes)
 	a.numbers.Reset(0)
 	a.numbered = reuse.Zeroed(a.numbered, len(places))
 	for _, i := range a.ranked {
@@ -310,10 +349,12 @@ func (a *aimer) appendAims(dst []byte, places []place) []byte {
 	}
 	size := 1 + bit(len(distinct)/aimBytes > math.MaxUint8)
 	dst = binary.AppendUvarint(codec.AppendBytes(dst, distinct), uint64(size*len(places)))
-	for _, number := range a.numbered {
-		dst = binary.LittleEndian.AppendUint16(dst, number)[:len(dst)+size]
+	end := len(dst) + size*len(places)
+	numbers := reuse.Reserve(dst, size*len(places)+1)[:end+1]
+	for i, number := range a.numbered {
+		binary.LittleEndian.PutUint16(numbers[len(dst)+size*i:], number)
 	}
-	return dst
+	return numbers[:end]
 }
 
 // Aims is those of one service.

@@ -51,19 +51,32 @@ type Arrangement struct {
 // Arrange finds the factors whose tuples the trees decide. Most of those have only shared values, and need nothing more. In the others,
 // shared values are counted together with a span's own, or by period, or some spans lack them. There it gives each place a tuple.
 //
-// It takes a service's block, which may lack its derived counts, and also returns the table.
-func Arrange(block []byte, d Dialect, words *Words, trees Trees) (t *Table, all Arrangement, err error) {
-	a := arrangers.Get()
+// It takes a service's block, which may lack its derived counts. It calls use with the table and the result, which are valid only during that call.
+func Arrange(block []byte, d Dialect, words *Words, trees Trees, use func(*Table, Arrangement)) error {
+	a, room := arrangers.Get(), Rooms.Get()
 	defer arrangers.Put(a)
+	defer Rooms.Put(room)
 	defer a.end()
-	if t, err = Decode(block, d, words, nil); errors.Is(err, ErrLeftOut) {
-		t, all.Derived, err = a.derive(block, words, trees)
-	} else if err == nil {
-		a.begin(t, trees.Sets)
+	all := &a.made
+	*all = Arrangement{Tuples: all.Tuples[:0], Aims: all.Aims[:0]}
+	t, err := room.Decode(block, d, words, nil)
+	if errors.Is(err, ErrLeftOut) {
+		t, all.Derived, err = a.derive(room, block, words, trees)
+	} else if err == nil && !t.partial {
+		a.begin(t, &room.arena, trees.Sets)
 	}
-	if err != nil || t.partial { // its tuples are not those of the spans that get them
-		return t, all, err
+	if err != nil {
+		return err
 	}
+	if !t.partial { // or its tuples are not those of the spans that get them
+		a.arrangeClasses(t, trees)
+	}
+	use(t, *all)
+	return nil
+}
+
+func (a *arranger) arrangeClasses(t *Table, trees Trees) {
+	all := &a.made
 	a.draws = 0 // so that a model always gets the same query index
 	for number, occupants := range trees.Occupants {
 		const mostFlat = 64 // for each span of a tree. Past that the class is not worth its memory
@@ -93,7 +106,6 @@ func Arrange(block []byte, d Dialect, words *Words, trees Trees) (t *Table, all 
 			put(f.factor, f.tuples)
 		}
 	}
-	return t, all, nil
 }
 
 // assign returns the tuple of each place of a factor, or none if the trees have them all. That is not final
@@ -146,8 +158,9 @@ func (a *arranger) isShared(c *Class, f *factor) bool {
 func (a *arranger) findSubsets(t *Table, f *factor, subsets []uint16) {
 	clear(subsets)
 	for _, column := range f.columns {
+		causes := t.columns[column].causes
 		for i, v := range a.column(column) {
-			subsets[i] |= t.columns[column].causes[v]
+			subsets[i] |= causes[v]
 		}
 	}
 	for p := range f.subsets {
@@ -174,17 +187,18 @@ func (a *arranger) findPlaces(c *Class) {
 	for i, first := 0, uint32(0); i < len(c.bands); i++ {
 		a.firsts, a.free, first = append(a.firsts, first), append(a.free, c.bands[i].n), first+c.bands[i].n
 	}
-	o := Occupant{}
-	for i := range int(c.spans()) {
+	o, firsts, free := Occupant{}, a.firsts, a.free
+	a.places = reuse.Resize(a.places, int(c.spans()))
+	for i := range a.places {
 		if o.Moment, o.Flags = NoMoment, Sure; i < len(a.occupants) {
 			o = a.occupants[i]
 		}
-		for a.free[o.Band] == 0 {
+		for free[o.Band] == 0 {
 			o.Band = uint8((int(o.Band) + 1) % len(c.bands))
 		}
-		a.places = append(a.places, place{a.firsts[o.Band], o.Band, o.Moment, o.Flags&Sure != 0})
-		a.firsts[o.Band]++
-		a.free[o.Band]--
+		a.places[i] = place{firsts[o.Band], o.Band, o.Moment, o.Flags&Sure != 0}
+		firsts[o.Band]++
+		free[o.Band]--
 	}
 }
 
@@ -196,6 +210,7 @@ type arranger struct {
 	aimer
 	balancer
 	subsetOf [1 << maxCauses]uint16
+	made     Arrangement
 
 	// Of the class at hand.
 	places       []place

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/shared"
 	"tracefold/internal/model/stitch"
@@ -42,7 +43,7 @@ type coder struct {
 	forest Trees
 	words  *Words // when reading
 
-	arena arena // likewise
+	arena *arena
 
 	lastDerived uint64 // a bit for each column that was derived in the last class that had it
 
@@ -128,7 +129,7 @@ func each[T any](c *coder, col entropy.Column, list *[]T, fn func(i int, v *T)) 
 }
 
 func (t *Table) encode() (p parts) {
-	c := &coder{t: t}
+	c := &coder{t: t, arena: new(arena)}
 	p.layout = entropy.Block(func(w *entropy.Writer) { c.w = w; c.layout(&t.Layout) })
 	p.derived = entropy.Block(func(derived *entropy.Writer) {
 		p.body = entropy.Block(func(w *entropy.Writer) { c.w, c.other.w = w, derived; c.body() })
@@ -149,7 +150,10 @@ func (c *coder) read(part []byte, usage entropy.Usage, fn func()) error {
 }
 
 func (c *coder) decode(p parts, usage entropy.Usage) error {
-	err := c.read(p.layout, usage, func() { c.layout(&c.t.Layout) })
+	t, a := c.t, c.arena
+	t.classes, t.order = a.classes[:0], a.order[:0]
+	err := c.read(p.layout, usage, func() { c.layout(&t.Layout) })
+	a.classes, a.order = t.classes, t.order
 	if err == nil {
 		err = c.read(p.pairs, usage, c.readWords)
 	}
@@ -168,7 +172,7 @@ func Halves(block []byte) (layout, body []byte) {
 
 // DecodeLayout reads the small first half of a block.
 func DecodeLayout(block []byte, d Dialect) (*Layout, error) {
-	c, in := &coder{t: d.emptyTable(block)}, codec.NewReader(block)
+	c, in := &coder{t: d.emptyTable(block), arena: new(arena)}, codec.NewReader(block)
 	if c.t.partial {
 		return &c.t.Layout, nil
 	}
@@ -177,7 +181,12 @@ func DecodeLayout(block []byte, d Dialect) (*Layout, error) {
 
 // Decode reads a block. usage may be nil.
 func Decode(block []byte, d Dialect, words *Words, usage entropy.Usage) (*Table, error) {
-	c := &coder{t: d.emptyTable(block), words: words}
+	return (*Room)(nil).Decode(block, d, words, usage)
+}
+
+// Decode reads a block into a table that is valid until the Room is used again.
+func (r *Room) Decode(block []byte, d Dialect, words *Words, usage entropy.Usage) (*Table, error) {
+	c := &coder{t: d.emptyTable(block), words: words, arena: r.begin()}
 	if c.t.partial {
 		return c.t, nil
 	}
@@ -198,34 +207,38 @@ func Decode(block []byte, d Dialect, words *Words, usage entropy.Usage) (*Table,
 	return c.t, nil
 }
 
-// describe adds what assigning needs to know of each column.
-func (t *Table) describe() {
+// describe adds the hashes of each column and its values.
+func (t *Table) describe(a *arena) {
 	for i := range t.columns {
 		col := &t.columns[i]
-		col.hash, col.hashes = uint64(i), make([]uint64, len(col.values))
-		col.only = make([]*span.Pair, len(col.values))
+		col.hash, col.hashes, col.only = uint64(i), listOf(a, &a.words, len(col.values)), listOf(a, &a.pairs, len(col.values))
 		for v, places := range col.values {
 			if len(places) == 1 {
 				col.only[v] = t.pairs[places[0]]
 			}
-			var pairs []*span.Pair
 			for _, p := range places {
-				col.hashes[v] += t.pairs[p].Hash
-				if i == resourceColumn {
-					pairs = append(pairs, t.pairs[p])
-				} else if i >= bundles {
+				if col.hashes[v] += t.pairs[p].Hash; i >= bundles {
 					col.hash, col.key = t.pairs[p].KeyHash, shared.KeyOf(t.pairs[p].KeyHash)
 				}
-			}
-			if i == resourceColumn {
-				sort.SliceStable(pairs, func(x, y int) bool { return pairs[x].Key < pairs[y].Key })
-				t.resources = append(t.resources, span.NewResource(pairs))
 			}
 		}
 		col.hash = stitch.Mix(col.hash)
 		col.ratios = [2]float64{ratioOf(col.hash), ratioOf(stitch.Mix(col.hash))}
 	}
-	t.numberShared()
+}
+
+// prepare adds all that assigning needs.
+func (t *Table) prepare(a *arena) {
+	t.describe(a)
+	t.numberShared(new(reuse.Numbers))
+	for _, places := range t.columns[resourceColumn].values {
+		var pairs []*span.Pair
+		for _, p := range places {
+			pairs = append(pairs, t.pairs[p])
+		}
+		sort.SliceStable(pairs, func(x, y int) bool { return pairs[x].Key < pairs[y].Key })
+		t.resources = append(t.resources, span.NewResource(pairs))
+	}
 }
 
 const maxRows = 1 << 30
@@ -331,8 +344,11 @@ func (c *coder) body() {
 		c.weights()
 	}
 	if c.r != nil && c.ok() {
-		if t.describe(); c.trees != nil {
-			c.trees.begin(t, c.forest.Sets)
+		if !c.arena.lent {
+			t.prepare(c.arena)
+		}
+		if c.trees != nil {
+			c.trees.begin(t, c.arena, c.forest.Sets)
 		}
 	}
 	for i := 0; i < len(t.classes) && c.ok(); i++ {
@@ -406,11 +422,11 @@ func (c *coder) cause(i int, x *cause) {
 
 // weights codes about how often each value comes, in quarters of an octave. Counts are coded against those.
 func (c *coder) weights() {
-	t := c.t
+	t, a := c.t, c.arena
 	c.states = make([]columnState, len(t.columns))
 	uses := make([][]uint64, len(t.columns))
 	for i, col := range t.columns {
-		uses[i] = make([]uint64, len(col.values))
+		uses[i] = listOf(a, &a.words, len(col.values))
 	}
 	for i := 0; i < len(t.classes) && c.w != nil; i++ {
 		for _, f := range t.classes[i].factors {
@@ -423,8 +439,8 @@ func (c *coder) weights() {
 	}
 	for i, col := range t.columns {
 		s := &c.states[i]
-		s.below, s.guesses = make([]uint64, 1, len(col.values)+1), make([]uint32, len(t.columns[col.given].values))
-		s.forks = make([]fork, len(col.values))
+		s.below, s.guesses = listOf(a, &a.words, len(col.values)+1)[:1], listOf(a, &a.counts, len(t.columns[col.given].values))
+		s.forks = listOf(a, &a.forks, len(col.values))
 		weighted, level := c.flag(colWeights, slices.Max(uses[i]) > 2), int64(0)
 		for _, n := range uses[i] {
 			if weighted {
@@ -458,7 +474,7 @@ const (
 
 func (c *coder) class(number int) {
 	class := &c.t.classes[number]
-	var forms [maxColumns]int
+	var forms [maxColumns]uint8
 	var values [maxColumns]uint32
 	var set uint64
 	for _, f := range class.fixed {
@@ -466,7 +482,7 @@ func (c *coder) class(number int) {
 	}
 	for i, f := range class.factors {
 		for j, column := range f.columns {
-			set, forms[column] = set|1<<column, formOwn+bit(j > 0)*(1+i)
+			set, forms[column] = set|1<<column, uint8(formOwn+bit(j > 0)*(1+i))
 		}
 	}
 	n, factors := class.spans(), 0
@@ -486,7 +502,7 @@ func (c *coder) class(number int) {
 		column := bits.TrailingZeros64(set)
 		s, form := &c.states[column], formFixed
 		if class.varies {
-			form = c.below(colForms.In(8+formContexts*column+context), forms[column], formJoin+factors)
+			form = c.below(colForms.In(8+formContexts*column+context), int(forms[column]), formJoin+factors)
 		}
 		switch {
 		case form == formFixed:
@@ -518,8 +534,7 @@ func (c *coder) class(number int) {
 		}
 		c.factor(class, f, n)
 		if c.r != nil && c.ok() {
-			c.arena.keepFactor(c.t, f)
-			f.shuffle = c.t.columns[f.columns[0]].shuffle(n, 0)
+			c.arena.keepFactor(c.t, f, n)
 		}
 		if len(f.subsets) > 1 && len(class.bands) > 1 {
 			c.quotas(class, f)
@@ -623,9 +638,9 @@ func (c *coder) tuples(f *factor, depth, from, to int, n uint32) {
 // quotas codes each subset's spans in each band, but for the last subset and band, which have the rest.
 func (c *coder) quotas(class *Class, f *factor) {
 	if c.r != nil {
-		f.quotas = make([]uint32, len(class.bands)*len(f.subsets))
+		f.quotas = c.arena.counts.Zeroed(len(class.bands) * len(f.subsets))
 	}
-	left, all := make([]uint32, len(f.subsets)), class.spans()
+	left, all := reuse.Resize(make([]uint32, 0, 32), len(f.subsets)), class.spans()
 	for p := range left {
 		left[p] = f.subsets[p].spans
 	}

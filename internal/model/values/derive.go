@@ -177,12 +177,12 @@ var ErrLeftOut = errors.New("some counts of values must be derived from the tree
 var ErrNotDerived = errors.New("the trees do not have the values that were counted")
 
 // derive decodes a block that lacks its derived counts, and returns those too.
-func (a *arranger) derive(block []byte, words *Words, trees Trees) (t *Table, derived []byte, err error) {
+func (a *arranger) derive(room *Room, block []byte, words *Words, trees Trees) (t *Table, derived []byte, err error) {
 	p, err := partsOf(block, true)
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &coder{t: &Table{Layout: Layout{byWindow: true}, derived: true}, words: words, trees: &a.treeReader, forest: trees}
+	c := &coder{t: &Table{Layout: Layout{byWindow: true}, derived: true}, words: words, arena: room.begin(), trees: &a.treeReader, forest: trees}
 	if derived = entropy.Block(func(w *entropy.Writer) { c.other.w = w; err = c.decode(p, nil) }); err != nil || codec.Checksum(derived) != p.checksum {
 		return nil, nil, errors.Join(ErrNotDerived, err)
 	}

@@ -203,7 +203,10 @@ func (l *Layout) FirstBand(class int) int { return l.classes[class].before }
 func (l *Layout) AllBands() int { return l.allBands }
 
 // Band returns the band of a duration.
-func (l *Layout) Band(class int, ns int64) (band int) {
+func (l *Layout) Band(class int, ns int64) int { return l.BandFrom(class, 0, ns) }
+
+// BandFrom is Band for a duration that is known to reach some band.
+func (l *Layout) BandFrom(class, band int, ns int64) int {
 	for bands, bucket := l.classes[class].bands, grid.Of(ns); band+1 < len(bands) && bands[band+1].from <= bucket; {
 		band++
 	}
@@ -265,11 +268,12 @@ func (t *Table) causesOf(f *factor, tuple int) (causes uint16) {
 
 // subset appends a factor's subsets to none, in order and without their tuples.
 func (t *Table) subset(f *factor, subsets []subset) []subset {
+	at := 0
 	for tuple, n := range f.counts {
-		causes := t.causesOf(f, tuple)
-		at := findSubset(subsets, causes)
-		if at == len(subsets) || subsets[at].causes != causes {
-			subsets = slices.Insert(subsets, at, subset{causes: causes})
+		if causes := t.causesOf(f, tuple); tuple == 0 || subsets[at].causes != causes {
+			if at = findSubset(subsets, causes); at == len(subsets) || subsets[at].causes != causes {
+				subsets = slices.Insert(subsets, at, subset{causes: causes})
+			}
 		}
 		subsets[at].spans, subsets[at].size = subsets[at].spans+n, subsets[at].size+1
 	}
@@ -293,10 +297,12 @@ func (t *Table) stack(f *factor) {
 
 // each calls fn with each number of a class's spans that have a value of a column.
 func (c *Class) each(fn func(column int, value, spans uint32)) {
+	spans := c.spans()
 	for _, f := range c.fixed {
-		fn(f.column, f.value, c.spans())
+		fn(f.column, f.value, spans)
 	}
-	for _, f := range c.factors {
+	for i := range c.factors {
+		f := &c.factors[i]
 		for tuple, n := range f.counts {
 			for j, v := range f.tuple(tuple) {
 				fn(f.columns[j], v, n)
@@ -391,6 +397,22 @@ func (t *Table) Tally(fn func(row int, status span.Status, pair *span.Pair, reso
 		c.each(func(column int, value, spans uint32) {
 			for _, p := range t.columns[column].values[value] {
 				fn(c.row, c.status, t.pairs[p], column == resourceColumn, float64(spans))
+			}
+		})
+	}
+}
+
+// Pairs returns the table's keys and values, in order. The caller must not change the list.
+func (t *Table) Pairs() []*span.Pair { return t.pairs }
+
+// TallyPlaces is Tally by the places of Pairs. It calls begin for some spans, and then add with the values of those.
+func (t *Table) TallyPlaces(begin func(row int, status span.Status, spans uint32), add func(pair, spans uint32)) {
+	for i := range t.classes {
+		c := &t.classes[i]
+		begin(c.row, c.status, c.spans())
+		c.each(func(column int, value, spans uint32) {
+			for _, p := range t.columns[column].values[value] {
+				add(p, spans)
 			}
 		})
 	}

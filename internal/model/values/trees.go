@@ -45,8 +45,8 @@ func (t *Table) find(key shared.Key, v shared.Value) (column int, value uint32) 
 }
 
 // numberShared fills in what find needs.
-func (t *Table) numberShared() {
-	t.byShared = new(reuse.Numbers)
+func (t *Table) numberShared(into *reuse.Numbers) {
+	t.byShared = into
 	t.byShared.Reset(len(t.pairs))
 	for i, col := range t.columns {
 		for v := 1; v < len(col.hashes); v++ {
@@ -99,25 +99,31 @@ func (t *Table) sharedTuple(f *factor, home *Home) int32 {
 type treeReader struct {
 	table   *Table
 	sets    *shared.Sets
-	shared  uint64   // a bit for each column for which some occupant so far has had a value
-	rowOf   []uint32 // by set: where its values begin in rows, or 0
+	shared  uint64        // a bit for each column for which some occupant so far has had a value
+	numbers reuse.Numbers // the table's byShared
+	placeOf []uint32      // by set: its place in met, plus one
 	met     []shared.Set
-	rows    []uint32
+	bySet   [maxColumns][]uint32 // by placeOf: a set's value. Those past the end are absent
 	counter counter
 
 	// Of the class at hand.
 	occupants []Occupant
-	starts    []uint32 // by occupant, in rows
+	starts    []uint32 // by occupant: placeOf its set
 	values    [maxColumns][]uint32
 	read      uint64 // a bit for each of those that is filled in
 }
 
-func (r *treeReader) begin(t *Table, sets *shared.Sets) {
+func (r *treeReader) begin(t *Table, memory *arena, sets *shared.Sets) {
+	t.describe(memory)
+	t.numberShared(&r.numbers)
 	for _, set := range r.met {
-		r.rowOf[set] = 0
+		r.placeOf[set] = 0
+	}
+	for column := range r.bySet {
+		r.bySet[column] = r.bySet[column][:0]
 	}
 	r.table, r.sets, r.shared, r.met = t, sets, 1<<resourceColumn, r.met[:0]
-	r.rowOf, r.rows = reuse.Extend(r.rowOf, sets.Len()), append(r.rows[:0], 0)
+	r.placeOf = reuse.Extend(r.placeOf, sets.Len())
 }
 
 // end lets go of the model's memory.
@@ -127,24 +133,26 @@ func (r *treeReader) end() { r.table, r.sets, r.occupants = nil, nil, nil }
 func (r *treeReader) turnTo(occupants []Occupant) {
 	const ahead = 16
 	r.occupants, r.starts, r.read = occupants, reuse.Resize(r.starts, len(occupants)), 0
-	known, from, width := len(r.met), len(r.rows), len(r.table.columns)
-	end := from
+	known, placeOf, starts := len(r.met), r.placeOf, r.starts
 	for i := range occupants {
 		if i+ahead < len(occupants) {
-			prefetch.At(r.rowOf, int(occupants[i+ahead].Set))
+			prefetch.At(placeOf, int(occupants[i+ahead].Set))
 		}
 		set := occupants[i].Set
-		if r.rowOf[set] == 0 {
-			r.rowOf[set], r.met, end = uint32(end), append(r.met, set), end+width
+		if placeOf[set] == 0 {
+			r.met = append(r.met, set)
+			placeOf[set] = uint32(len(r.met))
 		}
-		r.starts[i] = r.rowOf[set]
+		starts[i] = placeOf[set]
 	}
-	r.rows = reuse.Extend(reuse.Reserve(r.rows, end-from), end)
-	for sets := r.met[known:]; len(sets) > 0; sets, from = sets[1:], from+width {
+	for sets, place := r.met[known:], known+1; len(sets) > 0; sets, place = sets[1:], place+1 {
 		r.sets.Prefetch(sets)
 		for _, p := range r.sets.Pairs(sets[0]) {
 			column, v := r.table.find(p.Key, p.Value)
-			r.rows[from+column], r.shared = v, r.shared|1<<column
+			if place >= len(r.bySet[column]) {
+				r.bySet[column], r.shared = reuse.Extend(r.bySet[column], len(r.met)+1), r.shared|1<<column
+			}
+			r.bySet[column][place] = v
 		}
 	}
 }
@@ -153,12 +161,16 @@ func (r *treeReader) turnTo(occupants []Occupant) {
 func (r *treeReader) column(column int) []uint32 {
 	if r.read>>column&1 == 0 {
 		values := reuse.Resize(r.values[column], len(r.occupants))
-		for i, start := range r.starts {
-			if column == resourceColumn {
+		if column == resourceColumn {
+			for i := range values {
 				_, values[i] = r.table.find(shared.Resources, r.occupants[i].Resource)
-			} else {
-				values[i] = r.rows[int(start)+column]
 			}
+		} else {
+			bySet := reuse.Extend(r.bySet[column], len(r.met)+1)
+			for i, place := range r.starts {
+				values[i] = bySet[place]
+			}
+			r.bySet[column] = bySet
 		}
 		r.values[column], r.read = values, r.read|1<<column
 	}

@@ -2,6 +2,7 @@ package hist
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"tracefold/internal/base/reuse"
 )
@@ -105,4 +106,35 @@ func (d *Dense) Take(buf Histogram) Histogram {
 	clear(counts)
 	d.lo, d.hi = 0, 0
 	return h[:n]
+}
+
+// Sparse is Dense for sums of few counts, which may lie far apart. It is large, and the zero value is empty.
+type Sparse struct {
+	counts [FineBuckets]uint64
+	used   [(FineBuckets + 63) / 64]uint64 // a bit for each of those that is not zero
+	words  [2]uint64                       // likewise for used
+}
+
+// Count adds to a bucket.
+func (s *Sparse) Count(index uint16, count uint64) {
+	s.counts[index] += count
+	s.used[index/64] |= min(count, 1) << (index % 64)
+	s.words[index/64/64] |= 1 << (index / 64 % 64)
+}
+
+// Take returns the buckets, in the memory of buf, and leaves s empty.
+func (s *Sparse) Take(buf Histogram) Histogram {
+	buf = buf[:0]
+	for i, words := range s.words {
+		for ; words != 0; words &= words - 1 {
+			word := 64*i + bits.TrailingZeros64(words)
+			for used := s.used[word]; used != 0; used &= used - 1 {
+				index := 64*word + bits.TrailingZeros64(used)
+				buf, s.counts[index] = append(buf, Bucket{uint16(index), s.counts[index]}), 0
+			}
+			s.used[word] = 0
+		}
+	}
+	s.words = [2]uint64{}
+	return buf
 }

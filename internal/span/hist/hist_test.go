@@ -111,3 +111,20 @@ func TestTinyDurationsKeepTheBound(t *testing.T) {
 		}
 	}
 }
+
+func TestSparseAddsUpAsDenseDoes(t *testing.T) {
+	rng, sparse, dense := rand.New(rand.NewPCG(3, 4)), new(Sparse), new(Dense)
+	for n := range 200 {
+		for i := range n {
+			index, count := uint16(rng.IntN(FineBuckets)), rng.Uint64N(3)
+			if i%50 == 0 {
+				index = FineBuckets - 1
+			}
+			sparse.Count(index, count)
+			dense.Count(index, count)
+		}
+		if got, want := sparse.Take(nil), dense.Take(nil); !slices.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+}
