@@ -3,10 +3,12 @@ package sums
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span/hist"
@@ -63,18 +65,21 @@ func AnswersAgain(callers map[uint32][]model.Boundary, encodedPools []byte) ([]b
 }
 
 func (a Answers) with(answers map[uint32][]model.Boundary, from int, encodedPools []byte) ([]byte, error) {
-	ds, err := readPools(encodedPools)
-	if err != nil {
-		return nil, err
-	}
-	var open []model.Boundary
+	var open []*model.Boundary
+	wanted := map[uint64]bool{}
 	for _, callers := range answers {
 		reopenBelow(callers, encodedPools)
 		for i := range callers {
-			if callers[i].Open {
-				open = append(open, callers[i])
+			if c := &callers[i]; c.Open || c.RootPoll { // see sideOf
+				if wanted[poolOf(c.End)] = true; c.Open {
+					open = append(open, c)
+				}
 			}
 		}
+	}
+	ds, err := readPools(encodedPools, wanted)
+	if err != nil {
+		return nil, err
 	}
 	w, used, kept, assigned := new(listWriter), usedPools{}, usedPools{}, map[assignedCall]uint16{}
 	for i, l := range a {
@@ -94,15 +99,29 @@ func (a Answers) with(answers map[uint32][]model.Boundary, from int, encodedPool
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(answers)) {
-		brought := answers[number]
-		slices.SortStableFunc(brought, func(a, b model.Boundary) int { return cmp.Compare(a.Key, b.Key) })
-		new(graph).addEnds(w, slices.Values(brought), ds, assigned, number)
+		w.keyed = slices.Grow(w.keyed, len(answers[number]))
+		new(graph).addEnds(w, byKey(answers[number]), ds, assigned, number)
 	}
 	for id, d := range own {
 		kept[id] = d.use()
 	}
 	w.used = kept.encode()
 	return w.finish(), nil
+}
+
+// byKey yields some spans in order of key, and those of one key in their own order. They are too large to move.
+func byKey(all []model.Boundary) iter.Seq[model.Boundary] {
+	order := make([][2]uint64, len(all))
+	for i := range all {
+		order[i] = [2]uint64{uint64(all[i].Key), uint64(i)}
+	}
+	slices.SortFunc(order, func(a, b [2]uint64) int { return cmp.Or(cmp.Compare(a[0], b[0]), int(a[1])-int(b[1])) })
+	return func(yield func(model.Boundary) bool) {
+		for i := 0; i < len(order) && yield(all[order[i][1]]); i++ {
+			const ahead = 8
+			prefetch.At(all, int(order[min(i+ahead, len(order)-1)][1]))
+		}
+	}
 }
 
 // reopenBelow makes open calls of the Loose anchors that are such, if the model's pools are of version 1. Its sums then have no model.Below by which to withdraw them.
@@ -133,7 +152,7 @@ func (l *Ends) Renew(callers []model.Boundary, encodedPools []byte) (*Ends, erro
 		}
 	}
 	w, used, seen := new(listWriter), pools{}, map[assignedCall]bool{}
-	ds, poolsErr := readPools(encodedPools)
+	ds, poolsErr := readPools(encodedPools, nil)
 	ends, err := l.withKeys(keys)
 	if err = cmp.Or(poolsErr, err, w.copy(l)); err != nil {
 		return nil, err
@@ -175,7 +194,7 @@ func (used usedPools) read(l *Ends) error {
 }
 
 // noteAssigned adds the durations of the list's open calls that some others may be part of too.
-func (l *Ends) noteAssigned(open []model.Boundary, assigned map[assignedCall]uint16) error {
+func (l *Ends) noteAssigned(open []*model.Boundary, assigned map[assignedCall]uint16) error {
 	groups := new(groupSet)
 	for i := range open {
 		groups.add(groupHash(open[i].Group))

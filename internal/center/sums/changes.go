@@ -1,55 +1,87 @@
 package sums
 
 import (
-	"maps"
 	"slices"
 	"time"
 
+	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/stitch"
 )
 
 // A step may take in millions of ends, and it takes hundreds of bytes to settle each. So it settles them batch by batch, and
 // keeps of each batch only what changed. Like spans change alike, so those changes are counted, and not listed.
 
-// likeEnds is what a correction is filed by, of one of its ends.
+// likeEnds is what many ends have in common. Changes name it by its place in a list, whose first stands for no end.
 type likeEnds struct {
 	*side
-	party   *Party
-	bucket  uint16
-	doubted bool
+	party *Party
 }
 
-func (l likeEnds) end() *end {
-	if l.side == nil {
-		return nil
-	}
-	return &end{side: l.side, party: l.party, bucket: l.bucket, check: stitch.Doubted * stitch.Check(flagsOf(l.doubted))}
-}
-
-// likeChanges is corrections that are filed alike.
+// likeChanges is corrections that are filed alike. It has no pointers, so the collector need not look at it.
 type likeChanges struct {
-	correction    // without its ends
-	own, by       likeEnds
 	came          coming
+	own, by       uint32 // the likeEnds of their span, and of their other
+	bucket        uint16 // of their span
+	doubted       bool   // likewise
+	label         call.Label
+	what          change
+	failed        bool
 	before, after bool // whether they hold without the step's new ends, and with them
 }
 
-// whole returns one of the corrections.
-func (l *likeChanges) whole() correction {
-	c := l.correction
-	c.span, c.other = l.own.end(), l.by.end()
+// whole returns one of the corrections, with its ends in some memory.
+func (l *likeChanges) whole(like []likeEnds, room *[2]end) correction {
+	room[0] = end{side: like[l.own].side, party: like[l.own].party, bucket: l.bucket, check: stitch.Doubted * stitch.Check(flagsOf(l.doubted))}
+	c := correction{what: l.what, span: &room[0], failed: l.failed, label: l.label}
+	if l.by != 0 {
+		room[1], c.other = end{side: like[l.by].side, party: like[l.by].party}, &room[1]
+	}
 	return c
 }
 
-// changes counts the corrections that a step files, or files a flag for.
-type changes map[likeChanges]int
+// changes counts the corrections that a step files, or files a flag for. Like ones may be listed several times.
+type changes []countedChanges
+
+type countedChanges struct {
+	likeChanges
+	n int
+}
+
+// merged returns the list with each likeChanges once.
+func (cs changes) merged() changes {
+	places, all := map[likeChanges]int{}, cs[:0]
+	for _, c := range cs {
+		if at, ok := places[c.likeChanges]; ok {
+			all[at].n += c.n
+		} else {
+			places[c.likeChanges], all = len(all), append(all, c)
+		}
+	}
+	return all
+}
 
 // changeCounter takes the batches of a step.
 type changeCounter struct {
 	changes changes
+	mergeAt int // the length of changes at which they are next merged
+	like    []likeEnds
 	callees map[likeCalls]map[string]bool // see Joins
-	sides   map[side]*side                // each batch decodes its own
 	filed   []Filed
+	sides   map[side]*side      // the first of each, as each batch decodes its own
+	numbers map[likeEnds]uint32 // in like, by those first sides
+
+	// Of the ends at hand.
+	known         map[likeEnds]uint32 // numbers, by their own sides
+	before, after settling
+	causes        causes
+	old           []*end
+}
+
+func newChangeCounter(filed []Filed, mergeAt int) *changeCounter {
+	return &changeCounter{
+		mergeAt: mergeAt, like: []likeEnds{{}}, callees: map[likeCalls]map[string]bool{}, filed: filed, sides: map[side]*side{}, numbers: map[likeEnds]uint32{},
+	}
 }
 
 // Filed says that the sums of some windows already have all that the ends of some models change among themselves.
@@ -62,7 +94,7 @@ type Filed struct {
 // leaveOut takes what is filed already out of the difference between the corrections that hold before and after a step's new ends.
 func (f Filed) leaveOut(before, after map[correction]bool, old, all []*end) {
 	among := func(ends []*end) map[correction]bool {
-		return settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return !f.Parties[e.party] }))
+		return new(settling).settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return !f.Parties[e.party] }))
 	}
 	cancel := func(these, others, side, otherSide map[correction]bool) {
 		for one := range these {
@@ -80,52 +112,76 @@ func (f Filed) leaveOut(before, after map[correction]bool, old, all []*end) {
 	cancel(filedBefore, filedAfter, before, after)
 }
 
-// settle adds what the new ones among some ends change. The ends are in order.
+// add adds what the new ones among some ends change. The ends are in order.
+func (c *changeCounter) add(ends []*end, atOnce int) {
+	c.known = map[likeEnds]uint32{}
+	for few := range families(ends, atOnce) {
+		c.old = slices.DeleteFunc(append(c.old[:0], few...), (*end).isNew)
+		if c.settle(c.old, few); len(c.changes) >= c.mergeAt {
+			c.changes = c.changes.merged()
+			c.mergeAt = max(c.mergeAt, 2*len(c.changes))
+		}
+	}
+	c.known, c.before, c.after, c.causes, c.old = nil, settling{}, settling{}, causes{}, nil // which would keep the ends in memory
+}
+
+// number returns the place of an end's likeEnds.
+func (c *changeCounter) number(e *end) uint32 {
+	if e == nil {
+		return 0
+	}
+	n := c.known[likeEnds{e.side, e.party}]
+	if n != 0 {
+		return n
+	}
+	like := likeEnds{c.sides[*e.side], e.party}
+	if like.side == nil {
+		like.side, c.sides[*e.side] = e.side, e.side
+	}
+	if n = c.numbers[like]; n == 0 {
+		n = uint32(len(c.like))
+		c.numbers[like], c.like = n, append(c.like, like)
+	}
+	c.known[likeEnds{e.side, e.party}] = n
+	return n
+}
+
 func (c *changeCounter) settle(old, all []*end) {
-	before, after, cause, known := settle(old), settle(all), causes(all), map[*side]*side{}
+	before, after := c.before.settle(old), c.after.settle(all)
+	c.causes.find(all)
 	for _, f := range c.filed {
 		f.leaveOut(before, after, old, all)
 	}
-	like := func(e *end) likeEnds {
-		if e == nil {
-			return likeEnds{}
-		}
-		if known[e.side] == nil {
-			if c.sides[*e.side] == nil {
-				c.sides[*e.side] = e.side
-			}
-			known[e.side] = c.sides[*e.side]
-		}
-		return likeEnds{side: known[e.side], party: e.party}
-	}
-	count := func(one correction) {
-		l := likeChanges{one, like(one.span), like(one.other), cause(one), before[one], after[one]}
-		l.own.bucket, l.own.doubted, l.span, l.other = one.span.bucket, one.span.check&stitch.Doubted != 0, nil, nil
-		c.changes[l]++
+	count := func(one correction, before, after bool) {
+		e := one.span
+		l := likeChanges{c.causes.of(one), c.number(e), c.number(one.other), e.bucket, e.check&stitch.Doubted != 0, one.label, one.what, one.failed, before, after}
+		c.changes = append(reuse.Reserve(c.changes, 1), countedChanges{l, 1})
 	}
 	for one := range before {
 		if !after[one] {
-			count(one)
+			count(one, true, false)
 		}
 	}
 	for one := range after {
 		mayBeShared := one.what == closed && one.other != nil && one.span.varied
 		if mayBeShared {
-			if c.callees[one.span.like()] == nil {
-				c.callees[one.span.like()] = map[string]bool{}
+			callees := c.callees[one.span.like()]
+			if callees == nil {
+				callees = map[string]bool{}
+				c.callees[one.span.like()] = callees
 			}
-			c.callees[one.span.like()][one.other.name] = true
+			callees[one.other.name] = true
 		}
-		if mayBeShared || !before[one] {
-			count(one)
+		if held := before[one]; mayBeShared || !held {
+			count(one, held, true)
 		}
 	}
 }
 
 // finish returns the step's joins. A correction that stands needs a flag only if several services have answered its pool.
 func (c *changeCounter) finish() *Joins {
-	j := newJoins(c.changes, c.callees)
-	maps.DeleteFunc(j.changes, func(l likeChanges, _ int) bool { return l.before && l.after && !j.shared(l.own.end()) })
+	j := newJoins(c.changes, c.like, c.callees)
+	j.changes = slices.DeleteFunc(j.changes, func(l countedChanges) bool { return l.before && l.after && !j.shared(c.like[l.own].side) })
 	j.file()
 	return j
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -38,8 +39,9 @@ type compaction struct {
 	foldsNodes   bool
 	refusedSteps map[int64]bool // those in which it folds services
 
-	tally tally
-	coder sectionCoder
+	sections []byte // of the batch at hand
+	tally    tally
+	coder    sectionCoder
 }
 
 // Compact adds up sources into a block that starts at a time. Each row goes to the step in which its window starts,
@@ -98,15 +100,15 @@ func (c *compaction) writeTable(t Table, section sectionMaker) error {
 	}
 	for rest := c.services; len(rest) > 0; {
 		n, err := c.loadBatch(t, rest)
-		var sections []byte
+		sections := c.sections[:0]
 		background.Last(func() {
 			for i := 0; i < n && err == nil; i++ {
 				var b []byte
 				b, err = section(t, rest[i])
-				sections, c.sizes = append(sections, b...), binary.AppendUvarint(c.sizes, uint64(len(b)))
+				sections, c.sizes = append(reuse.Reserve(sections, len(b)), b...), binary.AppendUvarint(c.sizes, uint64(len(b)))
 			}
 		})
-		if err == nil {
+		if c.sections = sections; err == nil {
 			_, err = c.body.Write(sections)
 		}
 		if rest = rest[n:]; err != nil {
@@ -201,11 +203,15 @@ func (c *compaction) gatherUpTo(keys int, t Table, service string, change rewrit
 	c.tally.reset()
 	var last *Source
 	var implied Key
+	var window time.Time
+	step := c.stepOf(window)
 	return c.eachRow(t, service, func(s *Source, r *Row) {
 		if s != last {
 			last, implied = s, s.impliedIn(t)
 		}
-		step := c.stepOf(r.Window)
+		if r.Window != window {
+			window, step = r.Window, c.stepOf(r.Window)
+		}
 		switch {
 		case len(c.tally.keys) > keys:
 		case change == nil && implied == (Key{}) && !s.old:

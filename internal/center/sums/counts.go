@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -47,17 +48,24 @@ func (x *Index) countsIn(t Table, block []byte) (small []byte) {
 	}
 	var rows []byte
 	_ = x.Parts(t, block)(func(part []byte) error {
-		var order []cell
-		counts := map[cell]*Value{}
+		type counted struct {
+			cell
+			Value
+		}
+		var counts []counted
+		places := map[cell]int{}
 		err := x.Scan(part, new(Row), everyWindow, func(r *Row) {
 			c := cell{r.Window.Sub(x.base), r.Key().counted()}
-			if counts[c] == nil {
-				counts[c], order = new(Value), append(order, c)
+			at, ok := places[c]
+			if !ok {
+				at, counts = len(counts), append(reuse.Reserve(counts, 1), counted{cell: c})
+				places[c] = at
 			}
-			counts[c].Add(r.Value(false))
+			counts[at].Add(r.Value(false))
 		})
-		for _, c := range order {
-			rows = appendRow(rows, c.window, c.Key, counts[c])
+		for i := range counts {
+			c := &counts[i]
+			rows = appendRow(rows, c.window, c.Key, &c.Value)
 		}
 		small, rows = spill(countsOf[t], small, rows)
 		return err

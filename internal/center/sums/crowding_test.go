@@ -61,7 +61,7 @@ func crowdedMinute(minute int) File {
 		call(shop, node{name: "reply-" + id, kind: ToTopic}, 2)
 		call(node{name: "reply-" + id, kind: ToTopic}, node{name: "job-" + id}, 2)
 	}
-	for _, r := range called.rows(scratch) {
+	for _, r := range called.appendRows(nil, scratch) {
 		w.addCall(r)
 		r.Status = Sent
 		w.addCall(r)
@@ -198,7 +198,7 @@ func BenchmarkEverNewNames(b *testing.B) {
 			}
 			called.add(edge{window: at.UnixMilli(), from: node{name: "shop"}, to: node{name: slug + ".example", kind: ToHost}}, one)
 		}
-		for _, r := range called.rows(scratch) {
+		for _, r := range called.appendRows(nil, scratch) {
 			w.addCall(r)
 		}
 		return sourceOf(b, compacted(b, 10*time.Minute, sourceOf(b, w.finish(), everyWindow)), everyWindow)

@@ -29,7 +29,7 @@ func (d Dimensions) With(key, value string) Dimensions {
 	if value == "" {
 		return d
 	}
-	return Dimensions(appendDimension([]byte(d), key, value))
+	return Dimensions(appendDimension(append(make([]byte, 0, 128), d...), key, value))
 }
 
 func appendDimension(dst []byte, key, value string) []byte {
@@ -53,18 +53,31 @@ func dimensionsOf(row *span.Row, keys ...string) Dimensions {
 // All yields the keys and values.
 func (d Dimensions) All() iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
-		for in := codec.NewReader([]byte(d)); in.Len() > 0; {
-			var key string
-			if i := int(in.Byte()); i < len(knownKeys) {
-				key = knownKeys[i]
-			} else {
-				key = string(in.Bytes())
-			}
-			if value := in.Bytes(); in.Err() != nil || !yield(key, string(value)) {
+		for left := d; len(left) > 0; {
+			key, value, rest, ok := left.cut()
+			if left = rest; !ok || !yield(key, value) {
 				return
 			}
 		}
 	}
+}
+
+// cut returns the first key and its value, which are parts of d or constants, and what follows them. d must not be empty.
+func (d Dimensions) cut() (key, value string, rest Dimensions, ok bool) {
+	if i := int(d[0]); i < len(knownKeys) {
+		key, rest = knownKeys[i], d[1:]
+	} else if key, rest, ok = d[1:].cutText(); !ok {
+		return "", "", "", false
+	}
+	value, rest, ok = rest.cutText()
+	return key, value, rest, ok
+}
+
+func (d Dimensions) cutText() (text string, rest Dimensions, ok bool) {
+	if from, to := bytesAt(d, 0); to <= len(d) {
+		return string(d[from:to]), d[to:], true
+	}
+	return "", "", false
 }
 
 // Value returns the value of a key, or "".

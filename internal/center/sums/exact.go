@@ -56,11 +56,12 @@ func (cs exactCalls) add(what span.Status, c edge, v *Value) {
 	cs[what].add(c, v)
 }
 
-func (cs exactCalls) rows(s *scratch) (all []callRow) {
+func (cs exactCalls) appendRows(all []callRow, s *scratch) []callRow {
 	for what := Sent; what <= LooseServed; what++ {
-		for _, r := range cs[what].rows(s) {
-			r.Status = what
-			all = append(all, r)
+		from := len(all)
+		all = cs[what].appendRows(all, s)
+		for i := range all[from:] {
+			all[from+i].Status = what
 		}
 	}
 	return all

@@ -122,10 +122,16 @@ func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, ol
 		}
 	}
 	_ = background.All(func() error {
-		all := slices.Concat(rows...)
-		slices.SortStableFunc(all, func(a, b callRow) int { return a.window.Compare(b.window) })
-		for _, r := range all {
-			w.addCall(r)
+		byWindow := map[int64][]*callRow{}
+		for _, own := range rows {
+			for i := range own {
+				byWindow[own[i].window.UnixMilli()] = append(byWindow[own[i].window.UnixMilli()], &own[i])
+			}
+		}
+		for _, window := range slices.Sorted(maps.Keys(byWindow)) {
+			for _, r := range byWindow[window] {
+				w.addCall(*r)
+			}
 		}
 		w.pack(Calls, Callers, ExactCalls, ExactCallers)
 		return nil
@@ -152,8 +158,13 @@ type serviceAdder struct {
 
 	// Of the service at hand.
 	op           *span.Op       // whose rows are being added
+	row          *span.Row      // likewise
+	rowKey       Key            // of that
+	sampling     Dimensions     // likewise
 	rows, blocks [tables][]byte // see spill
 	groups       [tables]group
+	callRows     []callRow
+	sum          model.Sum
 	scratch
 }
 
@@ -165,18 +176,19 @@ func newServiceAdder(tally *model.Tally, base time.Time) *serviceAdder {
 func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 	rows, _ := s.Rows() // Begin has read them
 	a.next(s, rows)
-	a.adder.Add(s, func(s model.Sum) { a.adder.SplitRoots(&s, a.addSpans); a.addSum(&s) }, a.addEdge)
+	addSpans := a.addSpans
+	a.adder.Add(s, func(s model.Sum) { a.sum = s; a.adder.SplitRoots(&a.sum, addSpans); a.addSum(&a.sum) }, a.addEdge)
 	for _, t := range spanTables {
 		a.flush(t)
 		blocks[t], a.blocks[t], a.rows[t] = endBlock(t, a.blocks[t], a.rows[t]), nil, a.rows[t][:0]
 	}
 	a.count(&a.adder, a.open)
 	blocks[Deployments] = a.appendDeployments(nil, s.Name, &a.scratch)
-	if a.joined.withoutExact {
-		return a.calls.rows(&a.scratch)
+	if a.callRows = a.calls.appendRows(a.callRows[:0], &a.scratch); !a.joined.withoutExact {
+		a.adder.AddLabelled(s, a.addLabelled)
+		a.callRows = a.exact.appendRows(a.callRows, &a.scratch)
 	}
-	a.adder.AddLabelled(s, a.addLabelled)
-	return append(a.calls.rows(&a.scratch), a.exact.rows(&a.scratch)...)
+	return slices.Clone(a.callRows)
 }
 
 // addSpans gets all windows of a row together, so a name takes room once in a compressed block, however many windows it has.
@@ -185,15 +197,19 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 		a.flush(Operations)
 		a.op = s.Op
 	}
-	sampling := dimensionsOf(s.Row, span.DimSampling)
+	if s.Row != a.row {
+		a.row, a.rowKey, a.sampling = s.Row, rowKey(s.Row, 0), dimensionsOf(s.Row, span.DimSampling)
+		for _, p := range s.Row.Dimensions {
+			if !slices.Contains(DefaultDimensions, p.Key) && p.Key != span.DimBroker {
+				a.dimensions[p.Key] = true
+			}
+		}
+	}
+	sampling := a.sampling
+	a.rowKey.Status = s.Status
 	v := valueOf(sampling, s.Count, s.Status == span.StatusError)
 	v.Durations, v.Error, v.Coarsened, v.MayBeLow = s.Durations, s.Error, s.Coarsened, s.MayBeLow
 	a.spans, a.failed = a.spans+v.Count, a.failed+v.Errors
-	for _, p := range s.Row.Dimensions {
-		if !slices.Contains(DefaultDimensions, p.Key) && p.Key != span.DimBroker {
-			a.dimensions[p.Key] = true
-		}
-	}
 	polls := roots && a.onlyPolls(endOf(s))
 	if polls { // a join must know that; see side.idle
 		a.open[poolOf(endOf(s))] = &pool{durations: slices.Clone(s.Durations)}
@@ -202,7 +218,7 @@ func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 		at := serviceWindow{s.Op.Service, s.Window.Sub(a.base)}
 		a.polls[at] = Value{Count: a.polls[at].Count + v.Count, Errors: a.polls[at].Errors + v.Errors}
 	}
-	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested || polls)
+	keys := spanKeys(a.rowKey, sampling, s.Nested || polls)
 	if roots {
 		for i := range keys[:len(keys)-1] { // all but Brief
 			keys[i].Marks |= Root
@@ -324,6 +340,8 @@ type scratch struct {
 	value     []byte
 	lastEnds  [3]Dimensions // of which callDimensions made lastCall
 	lastCall  Dimensions
+	byEnds    map[[3]Dimensions]Dimensions // the same of earlier ones
+	values    reuse.Slab[byte]             // of callRows. It is never reset
 }
 
 // sum returns the accumulator's sum, which is valid until s is used again.

@@ -8,7 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
@@ -79,21 +82,45 @@ type edge struct {
 	marks    Marks
 }
 
-func (e edge) compare(other edge) int {
-	if order := cmp.Or(cmp.Compare(e.window, other.window), e.from.compare(other.from), e.to.compare(other.to)); order != 0 {
-		return order
+func (e *edge) compare(other *edge) int {
+	if e.window != other.window {
+		return cmp.Compare(e.window, other.window)
+	}
+	if e.from != other.from {
+		return e.from.compare(other.from)
+	}
+	if e.to != other.to {
+		return e.to.compare(other.to)
 	}
 	return cmp.Or(cmp.Compare(e.more, other.more), cmp.Compare(e.marks, other.marks))
 }
 
-// calls is rows in the making.
-type calls map[edge]*accumulator
+// hash is several times as quick as the one that a map would make.
+func (e *edge) hash() uint64 {
+	var room [256]byte
+	text := append(append(append(room[:0], e.from.name...), e.from.where...), e.to.name...)
+	text = append(append(append(text, e.to.where...), e.more...), byte(e.to.kind), byte(e.marks))
+	return xxh3.Hash(text) + uint64(e.window)
+}
+
+// calls is rows in the making. Each is under the first number from its edge's hash on that was free.
+type calls map[uint64]*callSum
+
+type callSum struct {
+	edge
+	accumulator
+	first [1]hist.Histogram // the memory of its parts, while it has one
+}
 
 func (cs calls) add(c edge, v *Value) {
-	p := cs[c]
+	at := c.hash()
+	p := cs[at]
+	for ; p != nil && p.edge != c; p = cs[at] {
+		at++
+	}
 	if p == nil {
-		p = new(accumulator)
-		cs[c] = p
+		p = &callSum{edge: c}
+		p.parts, cs[at] = p.first[:0], p
 	}
 	p.add(v)
 }
@@ -124,10 +151,11 @@ type callRow struct {
 	value []byte
 }
 
-// rows returns the calls in order.
-func (cs calls) rows(scratch *scratch) []callRow {
-	rows := make([]callRow, 0, len(cs))
-	for _, c := range slices.SortedFunc(maps.Keys(cs), edge.compare) {
+// appendRows appends the calls in order.
+func (cs calls) appendRows(rows []callRow, scratch *scratch) []callRow {
+	rows, sorted := slices.Grow(rows, len(cs)), slices.AppendSeq(make([]*callSum, 0, len(cs)), maps.Values(cs))
+	slices.SortFunc(sorted, func(a, b *callSum) int { return a.compare(&b.edge) })
+	for _, c := range sorted {
 		k := Key{Name: c.to.name, Kind: c.to.kind, Marks: c.marks | c.from.unknown | c.to.unknown}
 		switch c.from.kind {
 		case ToTopic:
@@ -135,25 +163,35 @@ func (cs calls) rows(scratch *scratch) []callRow {
 		case FromUnseen:
 			k.Kind = FromUnseen
 		}
-		k.Dimensions = scratch.callDimensions(c)
-		scratch.value = appendValue(scratch.value[:0], cs[c].sum(scratch))
-		rows = append(rows, callRow{c.from.name, time.UnixMilli(c.window), k, slices.Clone(scratch.value)})
+		k.Dimensions = scratch.callDimensions(c.edge)
+		scratch.value = appendValue(scratch.value[:0], c.sum(scratch))
+		rows = append(rows, callRow{c.from.name, time.UnixMilli(c.window), k, scratch.values.Clone(scratch.value)})
 	}
 	return rows
 }
 
 func (s *scratch) callDimensions(c edge) Dimensions {
-	key := [...]Dimensions{c.more, c.from.where, c.to.where}
-	if key != s.lastEnds {
-		s.lastEnds, s.lastCall = key, c.more
+	const most = 1 << 12
+	ends := [...]Dimensions{c.more, c.from.where, c.to.where}
+	if ends == s.lastEnds {
+		return s.lastCall
+	}
+	all, known := s.byEnds[ends]
+	if !known {
+		all = c.more
 		for key, value := range c.from.where.All() {
-			s.lastCall = s.lastCall.With(AtCaller+key, value)
+			all = all.With(AtCaller+key, value)
 		}
 		for key, value := range c.to.where.All() {
-			s.lastCall = s.lastCall.With(AtCallee+key, value)
+			all = all.With(AtCallee+key, value)
 		}
+		if s.byEnds == nil || len(s.byEnds) == most {
+			s.byEnds = map[[3]Dimensions]Dimensions{}
+		}
+		s.byEnds[ends] = all
 	}
-	return s.lastCall
+	s.lastEnds, s.lastCall = ends, all
+	return all
 }
 
 func (w *writer) addCall(r callRow) {
@@ -162,10 +200,11 @@ func (w *writer) addCall(r callRow) {
 		byCaller, byCallee = ExactCalls, ExactCallers
 	}
 	rows, callee := w.rowsOf(r.caller), w.rowsOf(r.Name)
-	rows[byCaller] = codec.AppendBytes(appendKey(rows[byCaller], r.window.Sub(w.base), r.Key), r.value)
+	window, size := r.window.Sub(w.base), len(r.caller)+len(r.Name)+len(r.Dimensions)+len(r.value)+16
+	rows[byCaller] = codec.AppendBytes(appendKey(reuse.Reserve(rows[byCaller], size), window, r.Key), r.value)
 	w.spill(byCaller, &rows[byCaller])
 	r.Name = r.caller
-	callee[byCallee] = codec.AppendBytes(appendKey(callee[byCallee], r.window.Sub(w.base), r.Key), r.value)
+	callee[byCallee] = codec.AppendBytes(appendKey(reuse.Reserve(callee[byCallee], size), window, r.Key), r.value)
 }
 
 func (n node) compare(other node) int {
@@ -205,12 +244,16 @@ type graph struct {
 	calls     calls
 	exact     exactCalls
 	rows      map[*span.Row]*rowNode
+	rest      hist.Histogram // scratch space of sender.share
+	rowNodes  reuse.Slab[rowNode]
 }
 
 // rowNode is what a call says of a row.
 type rowNode struct {
 	node
+	span     call.Span
 	sampling Dimensions
+	answered node // the last that was noted as having answered it
 	ofTopic  bool // see call.Span.OfTopic
 	sends    bool // see call.Own.Sends
 	named    node // see namedNode
@@ -253,6 +296,7 @@ func (g *graph) next(s *model.Service, rows []*span.Row) {
 	clear(g.calls)
 	clear(g.exact)
 	clear(g.rows)
+	g.rowNodes.Reset()
 	for _, row := range rows {
 		if row.Value(span.DimMessaging) == "receive" {
 			g.receives = append(g.receives, row)
@@ -278,7 +322,8 @@ func endOf(s *model.Sum) model.End { return model.End{Row: s.Row, Status: s.Stat
 
 // addEdge adds an edge, once all sums are in.
 func (g *graph) addEdge(e model.Edge) {
-	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
+	caller, to := g.node(e.From.Row), g.node(e.To.Row)
+	from := caller.node
 	if e.From.Row == nil {
 		if e.To.Row.Op.Kind == span.KindConsumer && (e.Orphan || !g.onlyPolls(e.To)) {
 			if from = g.source(e.To.Row); !e.Orphan {
@@ -294,7 +339,10 @@ func (g *graph) addEdge(e model.Edge) {
 		s := &g.senders[i]
 		if e.To.Row != nil {
 			g.routes[routeOf(s.Row)] += e.Count
-			g.answers.add(wayOfRow(from, s.Row), to.node)
+			if caller.answered != to.node {
+				caller.answered = to.node
+				g.answers.add(wayOf(from, &caller.span, s.Row.Op.Name), to.node)
+			}
 		}
 		if e.To.Row == nil && s.Status != span.StatusError {
 			g.untraced[s.Row.Value(span.DimPeer)] = true
@@ -306,7 +354,7 @@ func (g *graph) addEdge(e model.Edge) {
 			s.callees = append(s.callees, callee{node: &to.node, count: e.Count})
 		}
 	}
-	if e.From.Row != nil && to.ofTopic && call.Of(e.To.Row).Around { // no span under it counts from the topic
+	if e.From.Row != nil && to.ofTopic && to.span.Around { // no span under it counts from the topic
 		g.addCalls(e, g.source(e.To.Row), 0)
 	}
 	if from.name != "" && e.To.Row != nil {
@@ -333,9 +381,9 @@ func ofTopic(also bool) Marks {
 func (g *graph) node(row *span.Row) *rowNode {
 	n := g.rows[row]
 	if n == nil {
-		if n = new(rowNode); row != nil {
+		if n = &g.rowNodes.Zeroed(1)[0]; row != nil {
 			s := call.Of(row)
-			*n = rowNode{nodeOf(row), dimensionsOf(row, span.DimSampling), s.OfTopic(), s.Own.Sends(), g.namedNode(row, s.Own)}
+			*n = rowNode{nodeOf(row), s, dimensionsOf(row, span.DimSampling), node{}, s.OfTopic(), s.Own.Sends(), g.namedNode(row, s.Own)}
 		}
 		g.rows[row] = n
 	}

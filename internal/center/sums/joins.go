@@ -18,6 +18,7 @@ import (
 // Joins is what one step changes in a region's sums.
 type Joins struct {
 	changes changes
+	like    []likeEnds // that they name
 	calls   calls
 	spans   map[spanRow]*accumulator
 	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
@@ -50,10 +51,11 @@ func (s *side) like() likeCalls {
 // Join takes a step, in about so much memory. The parties are in order of region and start. It leaves out what is filed already.
 func Join(parties []*Party, filed []Filed, memoryBytes int64) (*Joins, error) {
 	const keyBytes = 2 << 10 // for its few ends, while they are settled
-	counter := changeCounter{changes{}, map[likeCalls]map[string]bool{}, map[side]*side{}, filed}
-	err := gather(parties, int(max(memoryBytes/keyBytes, 1)), func(ends []*end) {
+	keys := int(max(memoryBytes/keyBytes, 1))
+	counter := newChangeCounter(filed, 4*keys)
+	err := gather(parties, keys, func(ends []*end) {
 		slices.SortFunc(ends, compareEnds)
-		counter.settle(slices.DeleteFunc(slices.Clone(ends), (*end).isNew), ends)
+		counter.add(ends, min(keys, fewEnds))
 	})
 	if err != nil {
 		return nil, err
@@ -61,15 +63,17 @@ func Join(parties []*Party, filed []Filed, memoryBytes int64) (*Joins, error) {
 	return counter.finish(), nil
 }
 
-func newJoins(of changes, callees map[likeCalls]map[string]bool) *Joins {
-	return &Joins{of, calls{}, map[spanRow]*accumulator{}, callees, map[int64]Orphans{}, answers{}, exactCalls{}, map[int64]bool{}}
+func newJoins(of changes, like []likeEnds, callees map[likeCalls]map[string]bool) *Joins {
+	return &Joins{of, like, calls{}, map[spanRow]*accumulator{}, callees, map[int64]Orphans{}, answers{}, exactCalls{}, map[int64]bool{}}
 }
 
 // file adds up what the new ends change.
 func (j *Joins) file() {
-	for like, n := range j.changes {
-		c := like.whole()
-		for range n {
+	room := new([2]end)
+	for i := range j.changes {
+		like := &j.changes[i]
+		c := like.whole(j.like, room)
+		for range like.n {
 			switch e := c.span; {
 			case !like.after:
 				j.add(c, Withdrawn)
@@ -158,11 +162,11 @@ func (j *Joins) addCall(e *end, from node, more Dimensions, failed, coarsened bo
 // assigned reports whether the duration that an open call was assigned may be that of a call to another service than its callee.
 func (j *Joins) assigned(open, callee *end) bool {
 	meant := open.target.kind != ToService || open.target.name == "" || open.target.name == callee.name
-	return open.mixed || open.varied && !meant || j.shared(open)
+	return open.mixed || open.varied && !meant || j.shared(open.side)
 }
 
 // shared reports whether the step has seen several services answer the calls of an open call's pool, and their durations differ.
-func (j *Joins) shared(open *end) bool {
+func (j *Joins) shared(open *side) bool {
 	return open.varied && len(j.callees[open.like()]) > 1
 }
 
@@ -187,8 +191,8 @@ func (j *Joins) Empty() bool { return len(j.calls)+len(j.spans)+len(j.exact)+len
 func (j *Joins) Finish(start time.Time, earlier File) (File, []time.Time, error) {
 	w, scratch, windows := newWriter(start), new(scratch), map[int64]time.Time{}
 	note := func(window time.Time) bool { windows[window.UnixMilli()] = window.UTC(); return true }
-	rows := j.calls.rows(scratch) // each answer has one
-	for _, r := range append(rows, j.exact.rows(scratch)...) {
+	rows := j.exact.appendRows(j.calls.appendRows(nil, scratch), scratch) // each answer has a call
+	for _, r := range rows {
 		note(r.window)
 		w.addCall(r)
 	}

@@ -107,7 +107,7 @@ func (cs *Claims) Found(parents []model.Boundary, encodedPools func() ([]byte, e
 		if ds == nil && slices.ContainsFunc(fits, func(c model.Boundary) bool { return c.Open || c.Led && c.Lead.Open }) {
 			b, err := encodedPools()
 			if err == nil {
-				ds, err = readPools(b)
+				ds, err = readPools(b, nil)
 			}
 			if err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span/hist"
@@ -131,7 +132,7 @@ func (ds pools) encode() []byte {
 		if one = append(one, flagsOf(d.mixed)); d.assigned > 0 {
 			one = d.use().taken.Append(one)
 		}
-		b = codec.AppendBytes(binary.LittleEndian.AppendUint64(b, id), one)
+		b = codec.AppendBytes(binary.LittleEndian.AppendUint64(reuse.Reserve(b, 16+len(one)), id), one)
 	}
 	return poolsFormat.Wrap(nil, compressor.EncodeAll(b, nil))
 }
@@ -144,9 +145,10 @@ func readPool(in *codec.Reader, version byte) pool {
 	return d
 }
 
-func readPools(b []byte) (pools, error) {
+// readPools returns at least the wanted ones, or all if that is nil. A late answer needs only a few of many.
+func readPools(b []byte, wanted map[uint64]bool) (pools, error) {
 	ds := pools{}
-	if len(b) == 0 {
+	if len(b) == 0 || wanted != nil && len(wanted) == 0 {
 		return ds, nil
 	}
 	wrapped := b
@@ -156,10 +158,10 @@ func readPools(b []byte) (pools, error) {
 	}
 	in := codec.NewReader(b)
 	for in.Len() > 0 && in.Err() == nil {
-		if id, version := in.Uint64(), codec.VersionOf(wrapped); version > 3 {
-			ds[id] = &pool{encoded: in.Bytes()}
-		} else {
+		if id, version := in.Uint64(), codec.VersionOf(wrapped); version <= 3 {
 			ds[id] = new(readPool(in, version))
+		} else if encoded := in.Bytes(); wanted == nil || wanted[id] {
+			ds[id] = &pool{encoded: encoded}
 		}
 	}
 	return ds, cmp.Or(err, in.Err())

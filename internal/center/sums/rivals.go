@@ -56,7 +56,8 @@ func (s *settling) doubtRivals(all []*fragment) {
 			continue
 		}
 		for _, rival := range f.parent.rivals {
-			trial, moved := &settling{s.callers, s.strays, s.fragments, map[correction]bool{}, map[openCall]correction{}}, *f
+			trial := &settling{callers: s.callers, strays: s.strays, fragments: s.fragments, corrections: map[correction]bool{}, closed: map[openCall]correction{}}
+			moved := *f
 			moved.parent, moved.makings = rival, nil
 			trial.place(&moved)
 			if m := s.making(rival); m.Has(&f.top.Span) && !f.top.Span.Stores() { // a further fragment may answer it

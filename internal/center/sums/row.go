@@ -44,7 +44,7 @@ func (r *Row) Key() Key {
 var errRow = fmt.Errorf("%w: a row of sums", codec.ErrCorrupt)
 
 // uvarintAt returns the number at a place, and the place after it. That is past len(b) if there is no number.
-func uvarintAt(b []byte, at int) (v uint64, next int) {
+func uvarintAt[T ~string | []byte](b T, at int) (v uint64, next int) {
 	for shift := 0; at < len(b) && shift < 64; shift += 7 {
 		v |= uint64(b[at]&0x7f) << shift
 		if at++; b[at-1] < 0x80 {
@@ -55,7 +55,7 @@ func uvarintAt(b []byte, at int) (v uint64, next int) {
 }
 
 // bytesAt returns the bounds of the bytes whose length is at a place. They end past len(b) if they are cut short.
-func bytesAt(b []byte, at int) (from, to int) {
+func bytesAt[T ~string | []byte](b T, at int) (from, to int) {
 	n, from := uvarintAt(b, at)
 	return from, from + int(min(n, math.MaxInt32))
 }

@@ -116,7 +116,7 @@ func (c *sectionCoder) finish(steps []int64) []byte {
 
 // compressed returns some bytes as decompressed reads them.
 func compressed(b []byte) []byte {
-	if packed := compressor.EncodeAll(b, []byte{blockZstd}); len(packed) <= len(b) {
+	if packed := compressor.EncodeAll(b, append(make([]byte, 0, 64+len(b)/2), blockZstd)); len(packed) <= len(b) {
 		return packed
 	}
 	return slices.Concat([]byte{blockPlain}, b)

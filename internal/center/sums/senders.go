@@ -31,7 +31,7 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *pool) {
 	if c.to, counted = g.joined.target(endOf(&s.Sum)); !counted {
 		c.to = g.target(s.Row, c.from, s.Status == span.StatusError)
 	}
-	switch does := call.Of(s.Row).Target; {
+	switch does := own.span.Target; {
 	case does == call.Handles:
 		return nil
 	case does == call.Receives && !counted && g.hasConsumers(s.Row):
@@ -49,7 +49,7 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *pool) {
 	case c.to.kind == ToTopic: // other services' spans under these are calls of their own
 		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
 	}
-	for _, to := range s.share(a, c.to) {
+	for _, to := range s.share(g, a, c.to) {
 		v := value(to.durations, to.assigned)
 		if to.name != "" || c.to.name != "" {
 			g.addCounted(s, v.Count)
@@ -78,7 +78,7 @@ func (s *sender) unanswered() (n uint64) {
 }
 
 // share returns a sender's callees, the open calls first, each with its durations. target is whom the open calls count for.
-func (s *sender) share(a *model.Adder, target node) []callee {
+func (s *sender) share(g *graph, a *model.Adder, target node) []callee {
 	callees := s.callees[:0]
 	slices.SortFunc(s.callees, func(a, b callee) int { return a.compare(*b.node) })
 	for _, to := range s.callees {
@@ -91,11 +91,12 @@ func (s *sender) share(a *model.Adder, target node) []callee {
 	if len(callees) == 0 {
 		return nil
 	}
-	rest := slices.Clone(s.Durations)
+	g.rest = append(g.rest[:0], s.Durations...)
+	rest := g.rest
 	for _, p := range a.Parts(&s.Sum) {
 		var answerer node
 		if rest = without(rest, p.Durations); p.Callee != nil {
-			answerer = nodeOf(p.Callee)
+			answerer = g.node(p.Callee).node
 		} else if !p.Open {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/stitch"
@@ -73,6 +74,12 @@ type settling struct {
 	fragments   map[groupID]*fragment
 	corrections map[correction]bool
 	closed      map[openCall]correction
+
+	// Memory that each call of settle uses again.
+	all      []*fragment
+	answered map[openCall]bool
+	room     reuse.Slab[fragment]
+	lists    reuse.Slab[*end]
 }
 
 type openCall struct {
@@ -80,10 +87,14 @@ type openCall struct {
 	place uint32
 }
 
-// settle returns the corrections that some ends, which are in order, make.
-func settle(ends []*end) map[correction]bool {
-	s := &settling{map[stitch.Key][]*end{}, map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]correction{}}
-	var all []*fragment
+// settle returns the corrections that some ends, which are in order, make. They are valid until its next call.
+func (s *settling) settle(ends []*end) map[correction]bool {
+	s.callers, s.strays, s.fragments = emptied(s.callers), emptied(s.strays), emptied(s.fragments)
+	s.corrections, s.closed, s.answered = emptied(s.corrections), emptied(s.closed), emptied(s.answered)
+	s.room.Reset()
+	s.lists.Reset()
+	all := s.all[:0]
+	defer func() { s.all = all }()
 	var servers []*end
 	for _, e := range ends {
 		if e.Role == model.Twin || e.Role == model.Root || e.Role == model.Placed {
@@ -91,7 +102,7 @@ func settle(ends []*end) map[correction]bool {
 		}
 		switch e.Role {
 		case model.Anchor, model.Lead, model.Placed, model.Doubtful, model.Foster, model.Wrapper, model.Flat:
-			s.callers[e.key] = append(s.callers[e.key], e)
+			s.callers[e.key] = s.with(s.callers[e.key], e)
 			continue
 		case model.Stray:
 			s.strays[e.key] = append(s.strays[e.key], e)
@@ -101,7 +112,7 @@ func settle(ends []*end) map[correction]bool {
 		}
 		f := s.fragments[e.id()]
 		if f == nil {
-			f = new(fragment)
+			f = &s.room.Zeroed(1)[0]
 			s.fragments[e.id()], all = f, append(all, f)
 		}
 		switch e.Role {
@@ -112,11 +123,11 @@ func settle(ends []*end) map[correction]bool {
 		case model.Root:
 			f.top = e
 		case model.Exposed:
-			f.exposed = append(f.exposed, e)
+			f.exposed = s.with(f.exposed, e)
 		case model.Below:
-			f.below = append(f.below, e)
+			f.below = s.with(f.below, e)
 		default:
-			f.inner = append(f.inner, e)
+			f.inner = s.with(f.inner, e)
 		}
 	}
 	for _, f := range all {
@@ -150,6 +161,14 @@ func settle(ends []*end) map[correction]bool {
 	return s.corrections
 }
 
+// with is append. Most lists have one or two ends.
+func (s *settling) with(list []*end, e *end) []*end {
+	if list == nil {
+		list = s.lists.Take(2)[:0]
+	}
+	return append(list, e)
+}
+
 // holds reports whether an anchor may be the parent of a span that has its key.
 func holds(anchor, e *end) bool {
 	reaches := (anchor.party.own() || e.Span.MayBePart()) && e.party.near(anchor.party) || e.party.own() && anchor.party.near(e.party)
@@ -176,7 +195,7 @@ func (s *settling) findParent(f *fragment) {
 // foster gives each server that has no parent the client which its shard proposed, unless a key shows that another span answered that.
 // It returns the clients that only may be such.
 func (s *settling) foster(all []*fragment) (doubtful []*end) {
-	answered := map[openCall]bool{}
+	answered := s.answered
 	for _, f := range all {
 		if f.parent != nil && f.named.Span.Kind.Serves() && f.parent.Span.MayName(&f.named.Span) {
 			answered[openCall{f.parent.id(), f.parent.Place}] = true

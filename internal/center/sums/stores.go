@@ -89,7 +89,7 @@ func (k *Known) sharedStores() map[store]map[string]time.Time {
 // They repeat the other systems of a shared name, so that its history stays apart for as long as any uses it.
 func (g *graph) storeRows() []Key {
 	rows, shared := map[Key]bool{}, g.known.sharedStores()
-	for c := range g.calls {
+	for _, c := range g.calls {
 		for _, n := range [...]node{c.from, c.to} {
 			kind, isStore := usesStore[n.kind]
 			if !isStore || n.where.Value(bySystem) == "" {

@@ -47,9 +47,9 @@ type stepValue struct {
 }
 
 func (t *tally) reset() {
+	t.numbers.Reset(len(t.keys)) // the next section is mostly like the last
 	t.keys, t.waiting = t.keys[:0], 0
-	t.numbers.Reset(0)
-	t.adder.Reset()
+	t.adder.waiting, t.adder.copies = t.adder.waiting[:0], t.adder.copies[:0]
 }
 
 // of returns the sums of a key, which are valid until another key is added.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
 )
@@ -35,9 +36,16 @@ func (c coming) and(other coming) coming {
 	return coming{max(c.turn, other.turn), c.isNew || other.isNew}
 }
 
-// causes returns a function that tells when the ends came that a correction is about.
-func causes(ends []*end) func(correction) coming {
-	anchors, children, parents := map[stitch.Key]coming{}, map[stitch.Key]coming{}, map[groupID]coming{}
+// causes tells when the ends came that a correction is about.
+type causes struct {
+	anchors, children map[stitch.Key]coming
+	parents           map[groupID]coming
+}
+
+// find turns to the corrections of some ends.
+func (cs *causes) find(ends []*end) {
+	anchors, children, parents := emptied(cs.anchors), emptied(cs.children), emptied(cs.parents)
+	*cs = causes{anchors, children, parents}
 	for _, e := range ends {
 		if e.Role == model.Anchor || e.Role == model.Flat {
 			anchors[e.key] = anchors[e.key].and(e.coming())
@@ -51,15 +59,16 @@ func causes(ends []*end) func(correction) coming {
 			}
 		}
 	}
-	return func(c correction) coming {
-		switch own := c.span.coming(); {
-		case c.other != nil:
-			return own.and(c.other.coming())
-		case c.what == closed && c.span.Role != model.Top && c.span.Role != model.Below:
-			return own.and(children[c.span.key])
-		default:
-			return own.and(parents[c.span.id()])
-		}
+}
+
+func (cs *causes) of(c correction) coming {
+	switch own := c.span.coming(); {
+	case c.other != nil:
+		return own.and(c.other.coming())
+	case c.what == closed && c.span.Role != model.Top && c.span.Role != model.Below:
+		return own.and(cs.children[c.span.key])
+	default:
+		return own.and(cs.parents[c.span.id()])
 	}
 }
 
@@ -74,22 +83,23 @@ func (j *Joins) Portions(since time.Time) (all []Portion) {
 		if !c.came.isNew {
 			c.came.turn = max(c.came.turn, since.UnixMilli())
 		}
-		return dating{c.own.window, c.came.turn}
+		return dating{j.like[c.own].window, c.came.turn}
 	}
 	counts := map[dating]int{}
-	for c, n := range j.changes {
-		counts[date(c)] += n
+	for _, c := range j.changes {
+		counts[date(c.likeChanges)] += c.n
 	}
 	portions := portionsFor(counts)
 	for _, p := range portions {
 		if p.Joins == nil {
-			p.Joins = newJoins(changes{}, j.callees)
+			p.Joins = newJoins(nil, j.like, j.callees)
 			all = append(all, *p)
 		}
 	}
 	if len(all) > 1 {
-		for c, n := range j.changes {
-			portions[date(c)].changes[c] = n
+		for _, c := range j.changes {
+			p := portions[date(c.likeChanges)]
+			p.changes = append(reuse.Reserve(p.changes, 1), c)
 		}
 		all = slices.DeleteFunc(all, func(p Portion) bool { p.file(); return p.Empty() })
 	}

@@ -8,10 +8,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 // File is a whole sums file.
@@ -64,11 +66,17 @@ func (w *writer) spill(t Table, rows *[]byte) {
 	}
 }
 
+// compressing has the memory in which blocks are made, so that each then takes no more than it needs.
+var compressing = sync.Pool{New: func() any { return new([]byte) }}
+
 // blockOf returns a table's rows as they are stored.
 func blockOf(t Table, rows []byte) []byte {
 	switch {
 	case len(rows) > compressFrom && compresses(t):
-		return compressorOf(t).EncodeAll(rows, append(make([]byte, 0, len(rows)*2/3), blockZstd))
+		buf := compressing.Get().(*[]byte)
+		defer compressing.Put(buf)
+		*buf = compressorOf(t).EncodeAll(rows, append(reuse.Buffer(*buf), blockZstd))
+		return slices.Clone(*buf)
 	case len(rows) > 0:
 		return slices.Concat([]byte{blockPlain}, rows)
 	}
