@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,5 +37,36 @@ func TestAStoppingNodeWaitsForTheCommitOfASealedWindow(t *testing.T) {
 		time.AfterFunc(3*time.Second, func() { commit(time.Minute) })
 		waits(3 * time.Second)
 		waits(0)
+	})
+}
+
+// D1576.
+func TestAStoppingNodeOfALargeRegionStaysForASealThatIsNear(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute) // lets the last timers fire
+		defer stop()
+		kv := coord.NewMem(1).Join(ctx, coord.Member{Name: "a", ID: "a", Voter: true})
+		e := &Edge{view: position.NewView(), schedule: position.Schedule{Window: time.Minute, Grace: 20 * time.Second}}
+		e.env.Config.Name = "a"
+		go func() { _ = e.view.Follow(ctx, kv) }()
+		write := func(op coord.Op) {
+			if _, err := kv.Txn(ctx, nil, op); err != nil {
+				t.Error(err)
+			}
+		}
+		waits := func(want time.Duration) {
+			t.Helper()
+			synctest.Wait()
+			began := time.Now()
+			if e.stayForSeal(ctx, began.Add(-defaultStopDelay)); time.Since(began).Round(time.Second) != want {
+				t.Errorf("it waited %v, not %v", time.Since(began), want)
+			}
+		}
+		write((&position.Position{Seq: 1, Time: int64(77 * time.Second)}).Put())
+		write((&position.State{Replay: 1, Assignments: slices.Repeat([]position.Assignment{{Node: "a"}}, 64)}).Put())
+		waits(6 * time.Second) // as no log position comes
+		time.AfterFunc(3*time.Second, func() { write((&position.Position{Seq: 2, Time: int64(80 * time.Second)}).Put()) })
+		waits(3 * time.Second)
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/memory"
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/position"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/tally"
@@ -77,10 +78,12 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	senders := new(drain)
 	defer context.AfterFunc(stopping, func() {
+		told := time.Now()
 		e.PrepareToStop()
 		if delay := cmp.Or(env.Config.StopDelay, defaultStopDelay); delay > 0 && clock.Sleep(ctx, delay) {
 			senders.await(ctx)
 		}
+		e.stayForSeal(ctx, told)
 		e.finishSeal(ctx)
 		closePorts()
 	})()
@@ -128,6 +131,13 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 
 // PrepareToStop tells the node that it will stop within seconds. It saves what work it can for the others.
 func (e *Edge) PrepareToStop() { e.shards.PrepareToStop() }
+
+// stayForSeal waits for a seal that was so near, when the node was told to stop, that a large region has left it its shard.
+func (e *Edge) stayForSeal(ctx context.Context, told time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, told.Add(leader.HandOverBefore+position.Every))
+	defer cancel()
+	_, _ = e.view.Await(ctx, func(s *position.Snapshot) bool { return !leader.StaysForSeal(s, e.schedule, e.env.Config.Name) }) // it stops either way
+}
 
 // finishSeal waits a while for the commit of a window that is sealed. A shard that stops before
 // that, and has no checkpoint, has the merge start again.

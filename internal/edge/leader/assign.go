@@ -18,6 +18,7 @@ type worker struct {
 	busy                float64       // the part of their time that its shards need
 	restarts            int           // lately
 	lag                 time.Duration // of its slowest shard, unless a replay made it
+	stopping            bool          // within seconds
 }
 
 // In a region of more than wholeReplaysAbove nodes, a replay mostly waits for the many writers, whatever its share. To split

@@ -297,7 +297,7 @@ func (r *roster) workers() []worker {
 		if n == nil || !n.answered || !n.usable() {
 			continue
 		}
-		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Threads, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0), n.report.Pace.Lag}); m.Draining {
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Threads, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0), n.report.Pace.Lag, n.report.Stopping}); m.Draining {
 			draining = append(draining, w)
 		} else if m.Spared != "" || r.hasOtherDuties(m) {
 			spared = append(spared, w)

@@ -151,7 +151,7 @@ func sameWork(began, now *position.Snapshot) bool {
 // Checkpoints may have come to stand in since the attempt began, so the new assignments follow from the latest ones.
 func (l *leader) writeCommit(ctx context.Context, c *commit, staged []coord.Op) (*position.Snapshot, error) {
 	for now := l.View.Current(); sameWork(c.snap, now); now = l.View.Current() {
-		workers := l.roster.workers()
+		workers := staying(now.State, l.roster.workers())
 		stayed := c.assign(now.State, workers, (!l.uneven || canStayLong(now.State, workers, l.Cluster.Size())) && len(l.Cluster.Live()) < l.Cluster.Size())
 		err := l.write(ctx, now, nil, slices.Concat(staged, c.ops()))
 		if err == nil {
@@ -246,12 +246,13 @@ func (l *leader) replayCountsOnly(ctx context.Context, snap *position.Snapshot, 
 
 // owners returns the nodes that can merge. The leader always can, and reaches all shards, which others may not.
 func (l *leader) owners() (list []merge.Worker) {
-	st := l.View.Current().State
+	st, workers := cmp.Or(l.View.Current().State, new(position.State)), l.roster.workers()
+	stay := staying(st, workers)
 	noShards := func(session string) bool { // in a smaller region, such a node is about to get some
-		return l.Cluster.Size() > coord.LargeGroup && st != nil && !slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.Session == session })
+		return l.Cluster.Size() > coord.LargeGroup && !slices.ContainsFunc(st.Assignments, func(t position.Assignment) bool { return t.Session == session })
 	}
-	for _, w := range l.roster.workers() {
-		list = append(list, merge.Worker{Addr: w.addr, Session: w.session, Cores: w.cores, Lag: w.lag, NoShards: noShards(w.session)})
+	for _, w := range workers {
+		list = append(list, merge.Worker{Addr: w.addr, Session: w.session, Cores: w.cores, Lag: w.lag, NoShards: noShards(w.session), Stopping: w.stopping && len(stay) < len(workers)})
 	}
 	if self := l.Cluster.Self(); !slices.ContainsFunc(list, func(o merge.Worker) bool { return o.Addr == self.Addr }) {
 		others := slices.ContainsFunc(list, func(o merge.Worker) bool { return o.NoShards }) // which have more time

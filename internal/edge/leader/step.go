@@ -166,7 +166,11 @@ var errFewClocks = errors.New("too few voters told the time")
 // there is nothing to change yet. If it has no State, c is its first cut.
 func owners(obs observation, c *position.Position) *position.State {
 	st := *cmp.Or(obs.snap.State, &position.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Since + 1), Replay: c.Seq})
+	workers, handsOver := staying(&st, obs.workers), time.Duration(obs.schedule.SealAt(st.Next)-c.Time) >= HandOverBefore
 	keeps := func(session string) bool {
+		if handsOver && hasSession(obs.workers, session) && !hasSession(workers, session) {
+			return false
+		}
 		lag, spared := obs.spared[session]
 		return session == position.FromCheckpoint || slices.Contains(obs.usable, session) ||
 			spared && finishesWindow(lag, time.Duration(c.Time-obs.schedule.SealAt(st.Next)))
@@ -177,7 +181,7 @@ func owners(obs observation, c *position.Position) *position.State {
 		return nil
 	}
 	replaced, stood := replaceFailed(&st, obs.failed), standIn(&st, obs.snap, keeps)
-	adopted := adopt(&st, keeps, obs.workers)
+	adopted := adopt(&st, keeps, workers)
 	if !replaced && !stood && !adopted {
 		return nil
 	}

@@ -80,3 +80,19 @@ func TestANodeWithoutShardsHoldsMoreChunksInALargeRegion(t *testing.T) {
 		}
 	})
 }
+
+// D1576.
+func TestAStoppingOwnerGetsNoSlots(t *testing.T) {
+	run(t, func(r *region) {
+		r.merges.workers = func() []Worker {
+			return []Worker{{Addr: "a", Cores: 1}, {Addr: "b", NoShards: true, Stopping: true}, {Addr: "c", NoShards: true}}
+		}
+		r.merges.placed[7] = process{addr: "b"} // in the window before
+		share := r.assignment(1, 100)
+		share.Load = make([]int, model.Ranges)
+		share.Load[7] = 1 << 20
+		if r.want(100, share); len(r.workers["b"].merged) > 0 || r.workers["c"].merged[slotID{window, 7}] == nil {
+			t.Errorf("it merged %d slots, and the largest is at %v", len(r.workers["b"].merged), r.merges.placed[7])
+		}
+	})
+}

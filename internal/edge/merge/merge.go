@@ -42,6 +42,8 @@ type Worker struct {
 	Lag     time.Duration // how far its shards are behind the log, unless a replay is the cause
 	// NoShards means that it has the most memory and time to spare.
 	NoShards bool
+	// Stopping means that it may not last through a merge, and that the others can do without it.
+	Stopping bool
 }
 
 // Merges makes a region's models, one at a time. A slot stays with its last owner, so that
@@ -71,13 +73,13 @@ func (m *Merges) Model(ctx context.Context, manifest shard.ChunkList, budget mod
 	m.Release()
 	m.bodies = m.node.Scratch.NewFile()
 	first := manifest.Window != m.window
-	if m.turnTo(manifest.Window); len(m.placed) == 0 {
+	if m.turnTo(manifest.Window); m.excused == nil {
+		m.excused = laggards(m.workers())
+	}
+	if len(m.placed) == 0 {
 		m.findSlots(ctx)
 	} else if first {
 		m.placeLargest(manifest.Load())
-	}
-	if m.excused == nil {
-		m.excused = laggards(m.workers())
 	}
 	cfg := m.node.cfg
 	cfg.Coarser = coarser(m.inherited)

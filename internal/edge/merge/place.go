@@ -98,9 +98,15 @@ func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.
 
 // laggards returns the owners whose shards are well behind the others' as a merge begins, up to a quarter of all. A merge
 // outranks a node's shards, so a slower machine would fall further behind with each one, and every seal waits for it.
+// It also returns those that are stopping.
 func laggards(owners []Worker) map[process]bool {
 	slices.SortFunc(owners, func(a, b Worker) int { return cmp.Compare(b.Lag, a.Lag) })
 	late := map[process]bool{}
+	for _, o := range owners {
+		if o.Stopping {
+			late[o.process()] = true
+		}
+	}
 	for _, o := range owners[:len(owners)/4] {
 		if o.Lag > owners[len(owners)/2].Lag+mostLag {
 			slog.Info("A node merges no slots of this window, as its shards are behind", "node", o.Addr, "lag", o.Lag.Round(time.Second))
@@ -116,9 +122,11 @@ func laggards(owners []Worker) map[process]bool {
 func (m *Merges) placeLargest(load []int) {
 	var idle, busy []process
 	for _, o := range m.workers() {
-		if o.NoShards {
+		switch {
+		case m.excused[o.process()]:
+		case o.NoShards:
 			idle = append(idle, o.process())
-		} else {
+		default:
 			busy = append(busy, o.process())
 		}
 	}

@@ -23,6 +23,8 @@ type Progress struct {
 	// Stalled is how long some worker has been at one step that should take moments.
 	Stalled time.Duration `json:"stalled,omitempty"`
 	Failed  []Failure     `json:"failed,omitempty"`
+	// Stopping means that the node will stop within seconds.
+	Stopping bool `json:"stopping,omitempty"`
 }
 
 // note tells the meter of one step of a worker's.
@@ -48,7 +50,7 @@ func (n *Node) Behind() bool {
 func (n *Node) Progress() Progress {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var p Progress
+	p := Progress{Stopping: n.stopping.Load()}
 	var cores float64
 	var limit int64
 	snap := n.view.Current()
