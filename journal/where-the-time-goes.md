@@ -324,3 +324,8 @@ Before we choose what to speed up, three installations of 8d773cc6 run side by s
 1. Twelve regions of that size. Are they fresh without operators, with them, and while a leader and a center node die?
 2. 83 one-core edges at 1.5 million spans/s, with the default memory, and then a rolling restart. What do the slowest edges do?
 3. Five 8-core edges at 500,000 fat spans/s. What gives first?
+
+## The twelfth question, written before the twelfth run
+
+The eleventh run showed that joined calls fall behind ([D1610](bugs/D1610-joins-fall-behind-on-many-center-nodes.md)), which only a center on several machines can show. With that fixed, how old are they, and which step takes the time?
+Only the twelve regions run. Each now has a `tracefold link` of its own, since the network could only cap a whole machine.
