@@ -14,4 +14,8 @@ No earlier run had measured this age. We asked every few seconds how many of a w
 
 **Fix.** Groups that lie near each other are read together, up to a megabyte, and those runs are decoded on all cores. A region also searches up to three span indexes at once, where it took one after another.
 
-**Tests.** `TestCallersReadsManyGroupsAtOnce` in `internal/center/sums` counts the reads. Without the fix, 265 groups take 265.
+**That was half of it.** In the next run calls were joined at 153 to 173 s at first, and past 218 s once operators had joined. A reply now took 2 to 10 s, but a step of the joins took 15 to 45.
+Of 218 samples of such a step, over 80 were reading a page of 16 KiB or a list's keys from another node. The two caches that spare a bucket such reads now also serve a file that is only on other nodes: keys are kept by window, and the third small read within 2 MiB fetches all of that.
+They have the budgets that they had with a bucket. Queries do not use them, since one that reads a few kilobytes from each of hundreds of files would fetch far more than it needs.
+
+**Tests.** `TestCallersReadsManyGroupsAtOnce` in `internal/center/sums` counts the reads. Without the fix, 265 groups take 265. `TestJoinsMakeFewReadsOfAFileOnOtherNodes` in `internal/center/ledger` counts those of the joins, on five nodes.

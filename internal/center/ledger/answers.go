@@ -31,12 +31,12 @@ func (r *Record) LatestAnswer() uint32 { return max(r.LastAnswer, r.Later.LastAn
 
 // openAnswers opens the lists of a record's answers. They read under ctx.
 func (l *Ledger) openAnswers(ctx context.Context, rec *Record) (sums.Answers, error) {
-	return rec.openAnswers(func(f File) sums.ReadFunc { return l.reader(ctx, f) })
+	return rec.openAnswers(func(f File) listReader { return plainly(l.reader(ctx, f)) })
 }
 
-func (r *Record) openAnswers(reader func(File) sums.ReadFunc) (lists sums.Answers, _ error) {
+func (r *Record) openAnswers(reader func(File) listReader) (lists sums.Answers, _ error) {
 	for _, a := range r.answered() {
-		list, err := sums.OpenAnswers(a.Answers.Bytes, reader(a.Answers))
+		list, err := reader(a.Answers).open(0, func(read sums.ReadFunc) (*sums.Ends, error) { return sums.OpenAnswers(a.Answers.Bytes, read) })
 		if err != nil {
 			return nil, err
 		}

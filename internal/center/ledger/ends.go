@@ -51,9 +51,23 @@ func (m *made) once(name string, build func() ([]byte, error)) ([]byte, error) {
 	return b.([]byte), err
 }
 
+// listReader reads the lists of ends in a file. Every step of the joins reads the heads and the keys of all in its reach, and the entries of few.
+type listReader struct{ keys, entries sums.ReadFunc }
+
+func plainly(read sums.ReadFunc) listReader { return listReader{read, read} }
+
+// open opens the list that starts at an offset.
+func (r listReader) open(start int64, open func(sums.ReadFunc) (*sums.Ends, error)) (*sums.Ends, error) {
+	list, err := open(func(offset, n int64) ([]byte, error) { return r.keys(start+offset, n) })
+	if err == nil {
+		list.ReadEntriesWith(func(offset, n int64) ([]byte, error) { return r.entries(start+offset, n) })
+	}
+	return list, err
+}
+
 // withStandIn calls open with a way to read a record's files. If no node serves one of them, it returns what build makes to take their place.
 // The lists that are opened read on demand, so a later read may fail likewise. That fails its step, and has the stand-in ready for the next.
-func (l *Ledger) withStandIn(ctx context.Context, window time.Time, name string, build func() ([]byte, error), open func(reader func(File) sums.ReadFunc) error) ([]byte, error) {
+func (l *Ledger) withStandIn(ctx context.Context, window time.Time, name string, build func() ([]byte, error), open func(reader func(File) listReader) error) ([]byte, error) {
 	if b, ok := l.made.get(name); ok {
 		return b, nil
 	}
@@ -69,40 +83,43 @@ func (l *Ledger) withStandIn(ctx context.Context, window time.Time, name string,
 		return b, nil
 	}
 	opened := false
-	err := open(func(f File) sums.ReadFunc {
+	watched := func(read sums.ReadFunc) sums.ReadFunc {
 		return func(offset, n int64) ([]byte, error) {
-			b, err := l.keyReader(ctx, window, f)(offset, n)
+			b, err := read(offset, n)
 			if opened {
 				_, _ = standIn(err)
 			}
 			return b, err
 		}
+	}
+	err := open(func(f File) listReader {
+		return listReader{watched(l.keyReader(ctx, window, f)), watched(l.entryReader(ctx, window, f))}
 	})
 	opened = true
 	return standIn(err)
 }
 
 // readTail calls open with what ends rec's sums: its pools and its two lists of ends, whose sizes f has.
-func (l *Ledger) readTail(ctx context.Context, r *Region, rec *Record, open func(f File, read sums.ReadFunc) error) error {
+func (l *Ledger) readTail(ctx context.Context, r *Region, rec *Record, open func(f File, read listReader) error) error {
 	b, err := l.withStandIn(ctx, rec.Start, rec.Sums.Name, func() ([]byte, error) {
 		f, err := l.sumsAgain(ctx, r, new(*rec))
 		sizes := binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(nil, f.Pools), f.Callees), f.Callers)
 		return append(sizes, f.Data[int64(len(f.Data))-f.Pools-f.Callees-f.Callers:]...), err
-	}, func(reader func(File) sums.ReadFunc) error { return open(rec.Sums, reader(rec.Sums)) })
+	}, func(reader func(File) listReader) error { return open(rec.Sums, reader(rec.Sums)) })
 	if in := codec.NewReader(b); b != nil {
-		return open(File{Bytes: int64(len(b)), Pools: in.Varint(), Callees: in.Varint(), Callers: in.Varint()}, sums.InMemory(b))
+		return open(File{Bytes: int64(len(b)), Pools: in.Varint(), Callees: in.Varint(), Callers: in.Varint()}, plainly(sums.InMemory(b)))
 	}
 	return err
 }
 
 // openEnds opens the lists of ends that came with a record's model. They read under ctx.
 func (l *Ledger) openEnds(ctx context.Context, r *Region, rec *Record) (ends sums.Boundaries, err error) {
-	err = l.readTail(ctx, r, rec, func(f File, read sums.ReadFunc) (err error) {
-		from := func(start int64) sums.ReadFunc {
-			return func(offset, n int64) ([]byte, error) { return read(start+offset, n) }
+	err = l.readTail(ctx, r, rec, func(f File, read listReader) (err error) {
+		list := func(start, size int64, callees bool) (*sums.Ends, error) {
+			return read.open(start, func(read sums.ReadFunc) (*sums.Ends, error) { return sums.OpenEnds(size, read, callees, rec.Start) })
 		}
-		if ends.Callees, err = sums.OpenEnds(f.Callees, from(f.Bytes-f.Callers-f.Callees), true, rec.Start); err == nil {
-			ends.Callers, err = sums.OpenEnds(f.Callers, from(f.Bytes-f.Callers), false, rec.Start)
+		if ends.Callees, err = list(f.Bytes-f.Callers-f.Callees, f.Callees, true); err == nil {
+			ends.Callers, err = list(f.Bytes-f.Callers, f.Callers, false)
 		}
 		return err
 	})
@@ -110,9 +127,9 @@ func (l *Ledger) openEnds(ctx context.Context, r *Region, rec *Record) (ends sum
 }
 
 func (l *Ledger) readPools(ctx context.Context, r *Region, rec *Record) (pools []byte, err error) {
-	err = l.readTail(ctx, r, rec, func(f File, read sums.ReadFunc) (err error) {
+	err = l.readTail(ctx, r, rec, func(f File, read listReader) (err error) {
 		if f.Pools > 0 {
-			pools, err = read(f.Bytes-f.Callers-f.Callees-f.Pools, f.Pools)
+			pools, err = read.entries(f.Bytes-f.Callers-f.Callees-f.Pools, f.Pools)
 		}
 		return err
 	})
@@ -129,7 +146,7 @@ func (l *Ledger) openAllEnds(ctx context.Context, r *Region, rec *Record) (sums.
 		ends.LastAnswers = append(ends.LastAnswers, a.LastAnswer)
 	}
 	b, err := l.withStandIn(ctx, rec.Start, rec.Answers.Name+rec.Later.Answers.Name, func() ([]byte, error) { return l.answersAgain(ctx, r, rec) },
-		func(reader func(File) sums.ReadFunc) (err error) {
+		func(reader func(File) listReader) (err error) {
 			ends.Answers, err = rec.openAnswers(reader)
 			return err
 		})

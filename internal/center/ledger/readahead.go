@@ -14,7 +14,7 @@ import (
 	"tracefold/internal/center/sums"
 )
 
-// Queries, joins and compaction read thousands of small parts of a file, one after another, and a bucket takes about as long for a few bytes as for megabytes.
+// Queries, joins and compaction read thousands of small parts of a file, one after another, and a bucket takes about as long for a few bytes as for megabytes. Another node is not much better.
 // So a node fetches a whole chunk of an object once it has been asked for several parts of that, and it remembers the keys that every step of the joins searches.
 // See journal/bucket.md.
 
@@ -65,22 +65,37 @@ func (c *chunkCache) add(id chunkID, chunk []byte) {
 	c.asked.Remove(id)
 }
 
+// source is an object in the bucket, or a file on other nodes.
+type source struct {
+	name string
+	read func(ctx context.Context, offset, n int64) ([]byte, error)
+	// await makes one request of it, for a caller.
+	await func(ctx context.Context, request func(context.Context) ([]byte, error)) ([]byte, error)
+}
+
 // fetch returns a range of an object, like bucket.Bucket.ReadAt.
 func (l *Ledger) fetch(ctx context.Context, object string, offset, n int64) ([]byte, error) {
-	exact := func(ctx context.Context) ([]byte, error) { return l.cfg.Bucket.ReadAt(ctx, object, offset, n) }
+	read := func(ctx context.Context, offset, n int64) ([]byte, error) {
+		return l.cfg.Bucket.ReadAt(ctx, object, offset, n)
+	}
+	return l.inChunks(ctx, source{object, read, l.awaitBucket}, offset, n)
+}
+
+func (l *Ledger) inChunks(ctx context.Context, from source, offset, n int64) ([]byte, error) {
+	exact := func(ctx context.Context) ([]byte, error) { return from.read(ctx, offset, n) }
 	if n <= 0 || n >= chunkBytes/4 {
-		return l.awaitBucket(ctx, exact)
+		return from.await(ctx, exact)
 	}
 	var data []byte
 	for at, end := offset, offset+n; at < end; {
-		id := chunkID{object, at - at%chunkBytes}
+		id := chunkID{from.name, at - at%chunkBytes}
 		chunk, found, worth := l.chunks.find(id)
 		if !found && !worth {
-			return l.awaitBucket(ctx, exact)
+			return from.await(ctx, exact)
 		}
 		if !found {
 			var err error
-			if chunk, err = l.awaitBucket(ctx, func(ctx context.Context) ([]byte, error) { return l.fetchChunk(ctx, id) }); err != nil {
+			if chunk, err = from.await(ctx, func(ctx context.Context) ([]byte, error) { return l.fetchChunk(ctx, from, id) }); err != nil {
 				return nil, err
 			}
 		}
@@ -93,10 +108,10 @@ func (l *Ledger) fetch(ctx context.Context, object string, offset, n int64) ([]b
 }
 
 // fetchChunk makes one request for all who ask. It goes on if they stop waiting.
-func (l *Ledger) fetchChunk(ctx context.Context, id chunkID) ([]byte, error) {
+func (l *Ledger) fetchChunk(ctx context.Context, from source, id chunkID) ([]byte, error) {
 	select {
 	case done := <-l.chunks.fetching.DoChan(fmt.Sprint(id), func() (any, error) {
-		chunk, err := l.cfg.Bucket.ReadAt(l.life, id.object, id.start, chunkBytes)
+		chunk, err := from.read(l.life, id.start, chunkBytes)
 		if err == nil {
 			l.chunks.add(id, chunk)
 		}
@@ -158,7 +173,7 @@ func rangeBytes(key string, b []byte) int64 { return int64(len(b) + 2*len(key)) 
 // keyReader reads the heads and the keys of the lists of ends in a window's file.
 func (l *Ledger) keyReader(ctx context.Context, window time.Time, f File) sums.ReadFunc {
 	return func(offset, n int64) ([]byte, error) {
-		if !l.onlyInBucket(f) {
+		if l.files.Holds(f.partName(0)) {
 			return l.ReadAt(ctx, f, offset, n)
 		}
 		key := fmt.Sprintln(f.Name, offset, n)
@@ -170,5 +185,25 @@ func (l *Ledger) keyReader(ctx context.Context, window time.Time, f File) sums.R
 			l.keys.add(window, key, b)
 		}
 		return b, err
+	}
+}
+
+// entryReader reads the rest of those lists, of which a step wants a few thousand entries in each of the newest, a page at a time.
+func (l *Ledger) entryReader(ctx context.Context, window time.Time, f File) sums.ReadFunc {
+	others := source{
+		name: "\x00" + f.Name, // no object has such a name
+		read: func(ctx context.Context, offset, n int64) ([]byte, error) { return l.ReadAt(ctx, f, offset, n) },
+		await: func(ctx context.Context, request func(context.Context) ([]byte, error)) ([]byte, error) {
+			return request(ctx)
+		},
+	}
+	return func(offset, n int64) ([]byte, error) {
+		if l.onlyInBucket(f) || l.files.Holds(f.partName(0)) {
+			return l.keyReader(ctx, window, f)(offset, n)
+		}
+		if b, err := l.inChunks(ctx, others, offset, n); err == nil {
+			return b, nil
+		}
+		return l.ReadAt(ctx, f, offset, n) // the damage may be elsewhere in the chunk
 	}
 }
