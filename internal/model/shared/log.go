@@ -58,7 +58,7 @@ func (f *Finder) define(b *span.Batch, k *known, key Key, v span.Value) {
 		k.hash = ResourceOf(sum)
 		return
 	}
-	k.hash, k.code = ValueOf(b.Pair(v).Hash), codeSpelled
+	k.hash, k.code = ValueOf(uint64(b.ShortHash(v))), codeSpelled
 	if n := len(f.glossary) / entryBytes; n < mostEntries {
 		k.code, f.glossary = uint16(firstCode+n), appendEntry(f.glossary, key, k.hash)
 	}
