@@ -9,7 +9,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/stitch"
@@ -94,15 +93,6 @@ func (c *signs) begin(b *span.Batch) {
 		*c = signs{b.Epoch, c.servers[:0], c.forms[:0]}
 	}
 	c.servers, c.forms = reuse.Extend(c.servers, b.Values()), reuse.Extend(c.forms, b.Forms())
-}
-
-// prefetch begins to load the sign of a span that may need one.
-func (c *signs) prefetch(b *span.Batch, s *span.Skeleton) {
-	if s.Kind == span.KindServer {
-		prefetch.At(c.servers, int(b.Variables[s.First].Value().Number()))
-	} else {
-		prefetch.At(c.forms, int(s.Form))
-	}
 }
 
 // sign is layers.sign, as far as a stamp keeps it.

@@ -81,10 +81,11 @@ type Fitter struct {
 
 	prepared int // how many services PrepareProfiles has passed
 
-	own    *span.Batch   // for AddTrace
-	batch  *span.Batch   // at hand
-	all    []values.Node // for each of its spans
-	atHand uint64        // the service whose row or profile is being added, or that is being sealed
+	own            *span.Batch   // for AddTrace
+	batch          *span.Batch   // at hand
+	all            []values.Node // for each of its spans
+	numbers, lines []uint32      // scratch, for prefetches
+	atHand         uint64        // the service whose row or profile is being added, or that is being sealed
 
 	trace        stitch.Trace    // at hand
 	nameless     bool            // it has no id
@@ -208,6 +209,7 @@ func (f *Fitter) Add(b *span.Batch, onCandidate func(span.TraceID, []span.Skelet
 	f.finder.Begin(b)
 	f.signs.begin(b)
 	f.number()
+	f.prefetchTables()
 	f.noteEnds()
 	f.values.Begin(b, f.all)
 	for _, t := range b.Traces {
@@ -250,9 +252,9 @@ func (f *Fitter) numberRows() {
 		f.epoch, f.sent = b.Epoch, f.sent[:0]
 	}
 	f.sent = reuse.Extend(f.sent, b.Rows())
-	for i := range b.Spans {
-		prefetch.At(f.sent, int(b.Spans[i].Row))
-	}
+	prefetch.Each(f.sent, f.layers.batchRows)
+	f.numbers, f.lines = reuse.Resize(f.numbers, len(b.Spans)), reuse.Resize(f.lines, len(b.Spans))
+	numbers, lines := f.numbers, f.lines
 	for i := range b.Spans {
 		if row := &f.sent[b.Spans[i].Row]; row.window != f.serial {
 			f.names.Prefetch(row.number)
@@ -267,10 +269,11 @@ func (f *Fitter) numberRows() {
 		if row.window = f.serial; s.Flags&span.BadClock != 0 {
 			f.names.Service(row.number).Marks |= markBadClock
 		}
-		f.timelines.prefetch(row)
+		numbers[i], lines[i] = row.number, latestOf(row, 0)
 	}
-	for i := range b.Spans { // apart, so that its cache misses overlap
-		f.names.Count(f.sent[b.Spans[i].Row].number)
+	prefetch.Each(f.timelines.latest[:], lines)
+	for _, number := range numbers { // apart, so that its cache misses overlap
+		f.names.Count(number)
 	}
 }
 
@@ -278,16 +281,36 @@ func (f *Fitter) numberRows() {
 func (f *Fitter) number() {
 	b := f.batch
 	f.numberRows()
+	for i := range f.numbers {
+		f.numbers[i] *= uint32(f.stride())
+	}
+	prefetch.Each(f.named, f.numbers)
 	f.all = reuse.Resize(f.all, len(b.Spans))
 	for i := range b.Spans {
 		s, n := &b.Spans[i], &f.all[i]
 		row := &f.sent[s.Row]
-		prefetch.At(f.named, int(row.number)*f.stride())
 		n.Service, n.Row, n.Number, n.Caller, n.Bucket, n.Status = row.service, row.hash, row.number, 0, hist.Fine(s.Duration()), statusOf(s)
-		f.values.Prefetch(b, s, n.Status)
-		f.finder.Prefetch(b, s)
-		f.signs.prefetch(b, s)
 	}
+}
+
+// prefetchTables begins to load what the batch's spans will need of the tables by form and by resource.
+// Its loop has no branch that depends on a span, as no CPU could guess one.
+func (f *Fitter) prefetchTables() {
+	b, n := f.batch, len(f.batch.Spans)
+	f.lines = reuse.Resize(f.lines, 4*n)
+	forms, resources, servers, clients := f.lines[:n], f.lines[n:2*n], f.lines[2*n:3*n], f.lines[3*n:]
+	var last, nResources, nServers, nClients uint32
+	for i := range b.Spans {
+		s := &b.Spans[i]
+		resource := b.Variables[s.First].Value().Number()
+		forms[i], resources[nResources], servers[nServers], clients[nClients] = s.Form, resource, resource, s.Form
+		nResources, last = nResources+uint32(bit(resource != last)), resource
+		nServers, nClients = nServers+uint32(bit(s.Kind == span.KindServer)), nClients+uint32(bit(s.Kind == span.KindClient))
+	}
+	f.values.Prefetch(b, resources[:nResources])
+	f.finder.Prefetch(forms, resources[:nResources])
+	prefetch.Each(f.signs.servers, servers[:nServers])
+	prefetch.Each(f.signs.forms, clients[:nClients])
 }
 
 func statusOf(s *span.Skeleton) span.Status {

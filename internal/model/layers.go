@@ -23,6 +23,8 @@ type layers struct {
 	epoch uint64       // of its catalog
 	rows  []*call.Span // by their numbers there
 	gists []gist       // likewise
+	// batchRows has the row that each span of the batch came with, for prefetches.
+	batchRows []uint32
 
 	consumers consumers // may be nil
 	// onlyRequests leaves out the findings that bear only on calls.
@@ -85,9 +87,11 @@ func (l *layers) mark(b *span.Batch) {
 		l.epoch, l.rows, l.gists = b.Epoch, nil, nil
 	}
 	l.gists = reuse.Extend(l.gists, b.Rows())
+	l.batchRows = reuse.Resize(l.batchRows, len(b.Spans))
 	for i := range b.Spans {
-		prefetch.At(l.gists, int(b.Spans[i].Row))
+		l.batchRows[i] = b.Spans[i].Row
 	}
+	prefetch.Each(l.gists, l.batchRows)
 	for i := range b.Spans {
 		if l.gist(&b.Spans[i]).namespace == 0 {
 			l.learnGist(&b.Spans[i])

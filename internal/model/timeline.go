@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/entropy"
@@ -216,7 +215,7 @@ func newTimelines() *timelines {
 func (t *timelines) add(row *sentRow, window, end int64, failed, request bool) {
 	service, at := row.service, moment{window, windowOf(end, Tick)}
 	key := service + uint64(at.number())*0xd1342543de82ef95
-	c := t.latestOf(row, at.tick)
+	c := &t.latest[latestOf(row, at.tick)]
 	if c.key != key || c.place == 0 {
 		t.flush(c)
 		if c.key, c.place = key, t.places.Add(key, uint32(len(t.counts))+1); int(c.place) > len(t.counts) {
@@ -229,12 +228,9 @@ func (t *timelines) add(row *sentRow, window, end int64, failed, request bool) {
 }
 
 // latestOf returns the place in latest for a row's service. Its last four ticks share a cache line.
-func (t *timelines) latestOf(row *sentRow, tick int64) *latestCount {
-	return &t.latest[(4*row.place+uint32(tick)%4)%(1<<latestBits)]
+func latestOf(row *sentRow, tick int64) uint32 {
+	return (4*row.place + uint32(tick)%4) % (1 << latestBits)
 }
-
-// prefetch begins to load what add will need for a row.
-func (t *timelines) prefetch(row *sentRow) { prefetch.Of(t.latestOf(row, 0)) }
 
 // flush moves some of latest to counts.
 func (t *timelines) flush(c *latestCount) {

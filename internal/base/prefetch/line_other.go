@@ -3,3 +3,5 @@
 package prefetch
 
 func line(uintptr) {}
+
+func lines(uintptr, uintptr, []uint32) {}

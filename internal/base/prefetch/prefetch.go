@@ -29,3 +29,8 @@ func Room(b []byte, bytes int) {
 		At(b, len(b)+at)
 	}
 }
+
+// Each is At for many indexes. It takes a third of the instructions, since each call of At makes its caller save and restore its registers.
+func Each[T any](s []T, indexes []uint32) {
+	lines(uintptr(unsafe.Pointer(unsafe.SliceData(s))), unsafe.Sizeof(s[0]), indexes)
+}

@@ -104,10 +104,10 @@ func (f *Finder) Begin(b *span.Batch) {
 	f.forms = reuse.Extend(f.forms, b.Forms())
 }
 
-// Prefetch begins to load what Find will need for a span. It follows Begin.
-func (f *Finder) Prefetch(b *span.Batch, s *span.Skeleton) {
-	prefetch.At(f.forms, int(s.Form))
-	prefetch.At(f.known, int(b.Variables[s.First].Value().Number()))
+// Prefetch begins to load what Find will need for spans, given the numbers of their forms and resources. It follows Begin.
+func (f *Finder) Prefetch(forms, resources []uint32) {
+	prefetch.Each(f.forms, forms)
+	prefetch.Each(f.known, resources)
 }
 
 // keyOf returns the place in f.keys of the key of one of a form's attributes.

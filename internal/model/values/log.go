@@ -75,6 +75,7 @@ type Log struct {
 	trace, used  uint32
 	epoch        uint64             // of the catalog
 	wasNamed     map[uint64]*keySet // by service: named in the last window
+	warming      []uint32           // scratch, for prefetches
 
 	*logMemory
 }
@@ -257,10 +258,12 @@ func (l *Log) Take(slot int) (parts [][]byte) {
 // padding ends a chunk, so that any field can be read as a word.
 const padding = 16
 
-// Prefetch begins to load what Begin will need for a span.
-func (l *Log) Prefetch(b *span.Batch, s *span.Skeleton, status span.Status) {
-	prefetch.At(l.forms[status], int(s.Form))
-	prefetch.At(l.known, int(b.Variables[s.First].Value().Number()))
+// Prefetch begins to load what Begin and Add will need for a batch, given the numbers of its resources.
+func (l *Log) Prefetch(b *span.Batch, resources []uint32) {
+	for i := range b.Spans {
+		prefetch.At(l.forms[min(b.Spans[i].Status, span.StatusError)], int(b.Spans[i].Form))
+	}
+	prefetch.Each(l.known, resources)
 }
 
 // Begin must come before the traces of a batch are added. nodes has one for each of its spans.
@@ -272,19 +275,30 @@ func (l *Log) Begin(b *span.Batch, nodes []Node) {
 	l.known = reuse.Extend(l.known, b.Values())
 	var room [32]span.Form
 	fresh := room[:0] // those that open will read
+	l.warming = reuse.Resize(l.warming, len(nodes))
+	services, n, last := l.warming, 0, uint32(0)
 	for i := range nodes {
 		forms, form := &l.forms[nodes[i].Status], int(b.Spans[i].Form)
 		if form >= len(*forms) {
 			*forms = reuse.Extend(*forms, form+1)
 		}
-		if prefetch.At(l.services, int((*forms)[form].service)); (*forms)[form].spans == 0 && len(fresh) < len(room) {
+		f := &(*forms)[form]
+		services[n], n, last = f.service, n+bit(f.service != last), f.service
+		if f.spans == 0 && len(fresh) < len(room) {
 			fresh = append(fresh, b.Form(uint32(form)))
 			l.byHash.Prefetch(nodes[i].Service)
 		}
 	}
+	prefetch.Each(l.services, services[:n])
 	for _, form := range fresh {
 		prefetch.At(form, 0)
 		prefetch.At(form, len(form)-1)
+	}
+	for _, service := range services[:n] {
+		if int(service) < len(l.services) {
+			prefetch.At(l.services[service].opaque, 0)
+			prefetch.At(l.services[service].opaque, 1)
+		}
 	}
 	for _, form := range fresh {
 		for _, v := range form {
@@ -297,12 +311,6 @@ func (l *Log) Begin(b *span.Batch, nodes []Node) {
 // Add adds the spans of one trace, in any order. id is a hash of the trace's.
 func (l *Log) Add(b *span.Batch, id uint64, spans []span.Skeleton, nodes []Node) {
 	l.trace, l.id = l.trace+1, id
-	for i := range nodes {
-		if at := int(l.forms[nodes[i].Status][spans[i].Form].service); at < len(l.services) {
-			prefetch.At(l.services[at].opaque, 0)
-			prefetch.At(l.services[at].opaque, 1)
-		}
-	}
 	for i := range nodes {
 		n, sp := &nodes[i], &spans[i]
 		f := &l.forms[n.Status][sp.Form]
