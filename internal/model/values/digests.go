@@ -52,8 +52,8 @@ type opaqueKey struct {
 
 // watch looks at a span's variable whose key may not be named yet, or whose digest may be wanted.
 // It returns the byte that goes before the digest, or 0 if that is not wanted.
-func (l *Log) watch(b *span.Batch, f *formState, variable int, v span.Variable) byte {
-	s, key := &l.services[f.service], l.keys[int(f.keys)+variable]
+func (l *Log) watch(b *span.Batch, f *formState, s *logService, variable int, v span.Variable) byte {
+	key := l.keys[int(f.keys)+variable]
 	if v.Opaque() {
 		digest := b.Digest(v)
 		if digest == 0 {

@@ -109,7 +109,7 @@ type formState struct {
 	caller   Caller
 	numbered [remembered]span.Value
 	window   uint32 // its low bits
-	_        uint32
+	spelled  uint32 // the number as a varint, lowest byte first
 }
 
 // known is what a Log has said and seen of a value.
@@ -343,71 +343,94 @@ func (l *Log) changeWindow(f *formState, to parkedForm) {
 
 // add appends a span's record, given its resource and variables.
 func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Node) {
-	s, resource := &l.services[f.service], variables[0].Value()
-	to, variables := &l.slots[s.slot], variables[1:]
-	to.records = reuse.Reserve(to.records, 32+(2+span.MaxSpelledBytes)*len(variables)) // as if each had a text
-	to.forms = reuse.Reserve(to.forms, 8)
-	rec := to.records[len(to.records):cap(to.records)]
-	prefetch.At(rec, 3*prefetch.LineBytes)
-	l.define(b, s, resource)
-	otherCaller, otherResource := bit(f.caller != n.Caller), bit(to.resource != resource)
-	head := int(n.Bucket>>(hist.FineScale-scale)) | bit(f.trace != l.trace)*newTraceOfRow | bit(s.trace != l.trace)*newTraceOfService |
-		otherCaller*newCaller | otherResource*newResource | int(n.Moment)<<16
-	f.spans, f.trace, s.trace, f.caller, to.resource = f.spans+1, l.trace, l.trace, n.Caller, resource
-	size := putUvarint(to.forms[len(to.forms):cap(to.forms)], f.number)
-	to.forms = to.forms[:len(to.forms)+size]
-	binary.LittleEndian.PutUint64(rec, uint64(head)|uint64(n.Caller)<<24)
-	at := 3 + 4*otherCaller
-	binary.LittleEndian.PutUint32(rec[at:], resource.Number())
-	at += 3 * otherResource
-
+	s := &l.services[f.service]
+	to, resource := &l.slots[s.slot], variables[0].Value()
+	if most := 32 + (2+span.MaxSpelledBytes)*len(variables); cap(to.records)-len(to.records) < most || cap(to.forms)-len(to.forms) < 4 { // as if each had a text
+		to.records, to.forms = reuse.Reserve(to.records, most), reuse.Reserve(to.forms, 4)
+	}
+	if !l.defined(s, resource) {
+		l.spell(b, s, resource)
+	}
 	if f.namings != s.namings { // a digest may be wanted that was not
 		f.namings, f.quiet = s.namings, 0
 	}
-	for from := 0; from < len(variables); from += 8 {
+	before := len(to.records) + len(to.forms)
+	to.addHead(f, s, n, resource, l.trace)
+	prefetch.At(to.records, len(to.records)+3*prefetch.LineBytes)
+	for from := 1; from < len(variables); from += 8 {
 		some := variables[from:min(from+8, len(variables))]
 		word, slots := bytesOf(some, &l.aliases)
 		if slots>>(s.slot&63)&1 == 0 {
 			l.defineAliases(b, s, some)
 		}
-		bytes := rec[at:][:8]
-		binary.LittleEndian.PutUint64(bytes, word)
-		at += len(some)
+		at := len(to.records)
+		binary.LittleEndian.PutUint64(to.records[at:at+8], word)
+		to.records = to.records[:at+len(some)]
 		opaque, long := highBits(^(word&^highs + ^highs | word)), highBits(word)
-		watched := ^(opaque&uint8(f.quiet>>from) | ^opaque&uint8(f.named>>from))
-		for todo := uint(watched|long) & (1<<len(some) - 1); todo != 0; todo &= todo - 1 {
-			i := bits.TrailingZeros(todo)
-			v, last, how := some[i], &f.numbered[i%remembered], byte(0)
+		watched := ^(opaque&uint8(f.quiet>>uint(from-1)) | ^opaque&uint8(f.named>>uint(from-1)))
+		for todo := uint(watched|long) & (1<<(len(some)&15) - 1); todo != 0; todo &= todo - 1 {
+			i := bits.TrailingZeros(todo) & 7
+			var how byte
 			if watched>>i&1 == 1 {
-				how = l.watch(b, f, from+i, v)
+				how = l.watch(b, f, s, from-1+i, some[i])
 			}
-			switch {
+			switch v := some[i]; {
 			case how != 0:
-				binary.LittleEndian.PutUint64(rec[at:], b.Digest(v))
-				bytes[i], at = how, at+digestBytes
+				to.records[at+i] = how
+				to.put(b.Digest(v), digestBytes)
 			case byte(v) == span.BySize:
-				binary.LittleEndian.PutUint16(rec[at:], v.Size())
-				at += 2
+				to.put(uint64(v.Size()), 2)
 			case byte(v) < span.ByNumber:
 			case byte(v) == span.ByText:
-				if earlier := slices.Index(to.texts[:], v.Value()); earlier >= 0 {
-					bytes[i] = withEarlierText + byte(earlier)
-					break
-				}
-				text := b.AppendSpelled(rec[at+1:at+1], v.Value())
-				to.texts[to.spelled%remembered], to.spelled = v.Value(), to.spelled+1
-				rec[at], at = byte(len(text)), at+1+len(text)
-			case *last == v.Value():
-				bytes[i] = asBefore
+				to.addText(b, v.Value(), at+i)
+			case f.numbered[i%remembered] == v.Value():
+				to.records[at+i] = asBefore
 			default:
 				l.define(b, s, v.Value())
-				binary.LittleEndian.PutUint32(rec[at:], v.Value().Number())
-				*last, at = v.Value(), at+3
+				to.put(uint64(v.Value().Number()), 3)
+				f.numbered[i%remembered] = v.Value()
 			}
 		}
 	}
-	to.records = to.records[:len(to.records)+at]
-	l.charge(s, size+at)
+	bytes := int64(len(to.records) + len(to.forms) - before)
+	to.sent.take(&s.bytes, bytes)
+	l.bytes += bytes
+}
+
+// addHead appends a record's form, and what comes before its variables. The slot must have room for those.
+func (s *slot) addHead(f *formState, service *logService, n *Node, resource span.Value, trace uint32) {
+	forms := len(s.forms)
+	binary.LittleEndian.PutUint32(s.forms[forms:forms+4], f.spelled)
+	s.forms = s.forms[:forms+(bits.Len32(f.spelled|1)+7)/8]
+
+	otherCaller, otherResource := bit(f.caller != n.Caller), bit(s.resource != resource)
+	head := int(n.Bucket>>(hist.FineScale-scale)) | bit(f.trace != trace)*newTraceOfRow | bit(service.trace != trace)*newTraceOfService |
+		otherCaller*newCaller | otherResource*newResource | int(n.Moment)<<16
+	f.spans, f.trace, service.trace, f.caller, s.resource = f.spans+1, trace, trace, n.Caller, resource
+	at := len(s.records)
+	rec := (*[16]byte)(s.records[at : at+16])
+	binary.LittleEndian.PutUint64(rec[:], uint64(head)|uint64(n.Caller)<<24)
+	binary.LittleEndian.PutUint32(rec[3+4*otherCaller&4:], resource.Number())
+	s.records = s.records[:at+3+4*otherCaller+3*otherResource]
+}
+
+// put appends so many low bytes of a word to the records, which must have room for all eight.
+func (s *slot) put(word uint64, bytes int) {
+	at := len(s.records)
+	binary.LittleEndian.PutUint64(s.records[at:at+8], word)
+	s.records = s.records[:at+bytes]
+}
+
+// addText spells a value, given the place of its variable's byte in the records. If it is among the last texts, that byte says which.
+func (s *slot) addText(b *span.Batch, v span.Value, place int) {
+	if earlier := slices.Index(s.texts[:], v); earlier >= 0 {
+		s.records[place] = withEarlierText + byte(earlier)
+		return
+	}
+	at := len(s.records)
+	s.records = b.AppendSpelled(s.records[:at+1], v)
+	s.records[at] = byte(len(s.records) - at - 1)
+	s.texts[s.spelled%remembered], s.spelled = v, s.spelled+1
 }
 
 // highs has the high bit of each byte.
@@ -417,6 +440,9 @@ const highs uint64 = 0x8080808080808080
 func highBits(word uint64) uint8 { return uint8(word & highs * 0x02040810204081 >> 56) }
 
 // bytesOf returns the bytes of up to eight variables, and a bit for each slot that has all their aliases.
+// Inlined, its loop would keep those in memory.
+//
+//go:noinline
 func bytesOf(variables []span.Variable, aliases *[1 << 16]uint64) (word, slots uint64) {
 	slots = 1<<64 - 1
 	for i := len(variables) - 1; i >= 0; i-- {
@@ -424,14 +450,6 @@ func bytesOf(variables []span.Variable, aliases *[1 << 16]uint64) (word, slots u
 		word, slots = word<<8|uint64(byte(v)), slots&aliases[v.Alias()]
 	}
 	return word, slots
-}
-
-// putUvarint is binary.PutUvarint without branches on the length, which no CPU can guess. It needs room for 8 bytes.
-func putUvarint(dst []byte, x uint32) int {
-	v, size := uint64(x), (bits.Len32(x|1)+6)/7
-	v = v&0x7f | v<<1&0x7f00 | v<<2&0x7f0000 | v<<3&0x7f000000 | v<<4&0x7f00000000
-	binary.LittleEndian.PutUint64(dst, v|0x80808080>>((40-8*size)&63))
-	return size
 }
 
 // takes reports whether a service has not yet had its share of memory.
@@ -460,6 +478,9 @@ func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool
 	}
 	to := &l.slots[s.slot]
 	*f = formState{number: uint32(len(to.counts)), service: service, keys: uint32(len(l.keys)), window: uint32(n.Window)}
+	var varint [binary.MaxVarintLen32]byte // no window has the memory for a number that needs the last
+	binary.PutUvarint(varint[:], uint64(f.number))
+	f.spelled = binary.LittleEndian.Uint32(varint[:])
 	var hash uint64
 	for _, v := range form {
 		if l.define(b, s, v); v.Opaque() {
@@ -482,9 +503,13 @@ func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool
 
 // define tells a service's slot what a value's code stands for, unless it knows.
 func (l *Log) define(b *span.Batch, s *logService, v span.Value) {
-	if l.known[v.Number()].slots>>(s.slot&63)&1 == 0 {
+	if !l.defined(s, v) {
 		l.spell(b, s, v)
 	}
+}
+
+func (l *Log) defined(s *logService, v span.Value) bool {
+	return l.known[v.Number()].slots>>(s.slot&63)&1 != 0
 }
 
 func (l *Log) spell(b *span.Batch, s *logService, v span.Value) {
