@@ -59,7 +59,10 @@ const pendingMark, pendingRunShift, pendingCodeShift = 0xff, 8, 40
 // usual has the variables that have aliases, each at its code's remainder and with the rest of that code. It stays in the cache.
 type usual [usualCodes]span.Variable
 
-const usualCodes = 1 << 11
+const (
+	usualBits  = 11
+	usualCodes = 1 << usualBits
+)
 
 func usualTag(code uint64) uint16 { return uint16(code/usualCodes) + 1 }
 
@@ -98,23 +101,21 @@ type variableReader struct {
 	tags      [choicesAtOnce]uint8
 	choices   uint64
 	next, end int
-	mark      span.Variable // of the run's pending variables
+	mark      span.Variable // of the run's pending variables. No batch has so many runs that it needs over 32 bits
 	readings  *[4]reading
 }
 
-// read reads variables, without a branch, until one is inline. in is at that place in the batch's Packed. It returns the bytes that it used.
-//
-//go:noinline
-func (v *variableReader) read(in *variablesRoom, place int, out *[choicesAtOnce]span.Variable, known *usual) (used int) {
+// readGo reads variables, without a branch, until one is inline. in is at that place in the batch's Packed. It returns the bytes that it used.
+func (v *variableReader) readGo(in *variablesRoom, place int, out *[choicesAtOnce]span.Variable, known *usual) (used int) {
 	choices, i := v.choices, v.next
-	for _, _, _ = in[0], out[0], known[0]; i < v.end; i++ {
+	for ; i < v.end; i++ {
 		how := &v.readings[choices&3]
 		code := load(in[uint8(used):]) & how.code
 		if code == inlineCode {
 			break
 		}
 		before := &v.last[v.tags[i&(choicesAtOnce-1)]]
-		value := span.OpaqueVariable(place+used, 0)&how.digest | *before&how.same | span.Variable(code<<pendingCodeShift) | v.mark&how.coded | how.always
+		value := (span.OpaqueVariable(place+used, 0)|v.mark)&how.kept | *before&how.same | span.Variable(code<<pendingCodeShift) | how.always
 		found := known[code%usualCodes&(code/literalCode-1)] // literals would touch all of it
 		value ^= (value ^ found) & -span.Variable(one(uint16(found>>16) == usualTag(code)))
 		out[i&(choicesAtOnce-1)], *before = value, value
@@ -124,23 +125,25 @@ func (v *variableReader) read(in *variablesRoom, place int, out *[choicesAtOnce]
 	return used
 }
 
-// reading has masks that pick out what a choice takes.
+// reading has masks that pick out what a choice takes. It fills one cache line.
 type reading struct {
-	code                uint64
-	same, coded, digest span.Variable
-	always              span.Variable
-	size                int
-	_                   [2]uint64
+	code   uint64
+	same   span.Variable
+	kept   span.Variable // of the place of a digest, and below that the run's mark
+	always span.Variable
+	size   int
+	_      [3]uint64
 }
 
 // readings has those of a shape with short digests, and with wide ones.
 var readings = func() (all [2][4]reading) {
+	const mark = 1<<32 - 1
 	for wide, size := range [...]int{shortDigestBytes, digestBytes} {
 		all[wide] = [4]reading{
 			choiceSame:   {same: 1<<64 - 1},
-			choiceShort:  {code: 1<<16 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceShort)},
-			choiceDigest: {digest: 1<<64 - 1, always: span.OpaqueVariable(0, size), size: size},
-			choiceLong:   {code: 1<<24 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceLong)},
+			choiceShort:  {code: 1<<16 - 1, kept: mark, size: choiceBytes(choiceShort)},
+			choiceDigest: {kept: mark << 32, always: span.OpaqueVariable(0, size), size: size},
+			choiceLong:   {code: 1<<24 - 1, kept: mark, size: choiceBytes(choiceLong)},
 		}
 	}
 	return all
