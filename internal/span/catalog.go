@@ -120,6 +120,27 @@ func (c *Catalog) NumberPair(p *Pair) Value {
 	return v
 }
 
+// PrefetchPairs loads what NumberPair and DeriveRow will need for some pairs. That is a chain of
+// cache misses for each, so it takes a step for all at a time.
+func (c *Catalog) PrefetchPairs(pairs []*Pair) {
+	for _, p := range pairs {
+		prefetch.Of(p)
+	}
+	for _, p := range pairs {
+		c.valueNumbers.Prefetch(p.Hash)
+		prefetch.Of(unsafe.StringData(p.Value))
+	}
+	var room [32]Value
+	values := room[:min(len(pairs), len(room))]
+	for i := range values {
+		values[i] = Value(c.valueNumbers.Find(pairs[i].Hash))
+		c.PrefetchValue(values[i])
+	}
+	for _, v := range values {
+		prefetch.At(c.pairs, int(c.values[v.Number()].place))
+	}
+}
+
 // find returns the Value of the pair that has the key and type of another, and a value. If there is none, it returns the hash to add it under.
 func (c *Catalog) find(hash uint64, like *Pair, value string, opaque bool) (Value, uint64) {
 	for ; ; hash++ {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/prefetch"
 )
 
 // Derive sets the span's Row from its Op, Resource and Attrs, and counts an unset Status as an
@@ -123,13 +125,35 @@ func (c *derivationCache) add(d *derivation) {
 // dimensionPairs lets rows share the pairs that many of them have.
 var dimensionPairs [1 << 14]atomic.Pointer[Pair]
 
-func dimensionPair(key, value string) *Pair {
-	hash := PairHash(xxh3.HashString(key), TypeString, []byte(value))
-	slot := &dimensionPairs[hash%uint64(len(dimensionPairs))]
-	if shared := slot.Load(); shared != nil && shared.Hash == hash {
-		return shared
+// dimension is one that a row is about to get.
+type dimension struct {
+	key, value string
+	hash       uint64 // of their pair
+}
+
+// newDimension also begins to load the dimension's slot.
+func newDimension(key, value string) dimension {
+	d := dimension{key, value, PairHash(xxh3.HashString(key), TypeString, []byte(value))}
+	prefetch.Of(d.slot())
+	return d
+}
+
+func (d *dimension) slot() *atomic.Pointer[Pair] {
+	return &dimensionPairs[d.hash%uint64(len(dimensionPairs))]
+}
+
+// appendPairs appends those of some dimensions.
+func appendPairs(dst []*Pair, dimensions []dimension) []*Pair {
+	for _, d := range dimensions {
+		prefetch.Of(d.slot().Load())
 	}
-	p := NewPair(key, TypeString, strings.Clone(value)) // it may be a small part of a long text
-	slot.Store(p)
-	return p
+	for _, d := range dimensions {
+		p := d.slot().Load()
+		if p == nil || p.Hash != d.hash {
+			p = NewPair(d.key, TypeString, strings.Clone(d.value)) // it may be a small part of a long text
+			d.slot().Store(p)
+		}
+		dst = append(dst, p)
+	}
+	return dst
 }

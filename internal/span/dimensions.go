@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"tracefold/internal/base/prefetch"
 )
 
 // MaxDimensionBytes is the length past which a dimension's value is shortened.
@@ -263,6 +265,13 @@ func (t *table) get(r reading) string {
 	return ""
 }
 
+// PrefetchRowPairs begins to load what DeriveRow reads of a resource.
+func (r *Resource) PrefetchRowPairs() {
+	for _, p := range r.rowPairs {
+		prefetch.Of(p)
+	}
+}
+
 // DeriveRow is the one place that says what a span's row is, and whether the span failed if its status
 // is unset. A span's attribute comes before its resource's, which may be nil.
 func DeriveRow(op *Op, resource *Resource, attrs []*Pair) (row *Row, failed bool) {
@@ -270,7 +279,7 @@ func DeriveRow(op *Op, resource *Resource, attrs []*Pair) (row *Row, failed bool
 	var have Use
 	var added []*Pair
 	var lacks []string // keys of which intake left out a value that the row needs
-	dimensions := make([]*Pair, 0, 16)
+	wanted := make([]dimension, 0, 16)
 	for _, p := range attrs {
 		have, failed = have|p.gives(), failed || p.tellsFailure()
 	}
@@ -295,15 +304,15 @@ func DeriveRow(op *Op, resource *Resource, attrs []*Pair) (row *Row, failed bool
 	}
 	take(&f[0], attrs)
 	set := func(key, value string) {
-		if value != "" && !slices.ContainsFunc(dimensions, func(p *Pair) bool { return p.Key == key }) {
-			dimensions = append(dimensions, dimensionPair(key, Shorten(value, MaxDimensionBytes)))
+		if value != "" && !slices.ContainsFunc(wanted, func(d dimension) bool { return d.key == key }) {
+			wanted = append(wanted, newDimension(key, Shorten(value, MaxDimensionBytes)))
 		}
 	}
 	f.defaults(op.Kind, set)
 	for _, p := range slices.Backward(added) {
 		set(p.Key, p.RowText())
 	}
-	row = newRowOfCopy(op, dimensions)
+	row = newRowOfCopy(op, appendPairs(make([]*Pair, 0, 16), wanted))
 	if len(lacks) > 0 { // the record is older than rows, or its resource had no room
 		row.Unknown, row.Hash = true, row.Hash+UnknownHash
 	}

@@ -267,6 +267,8 @@ func (u *Unpacker) template(d *Dict, code uint32, in *cursor, ofResource cursor)
 }
 
 func (u *Unpacker) addTemplate(s *shape, resource *span.Resource) {
+	resource.PrefetchRowPairs()
+	u.batch.PrefetchPairs(s.pairs)
 	row, failed := s.derive(resource)
 	t := template{op: s.op.Hash, service: s.op.ServiceHash, row: u.batch.NumberRow(row), more: uint32(len(u.moreTags)), kind: s.op.Kind, facts: templateFailed*uint8(one(failed)) | s.row&templateWide}
 	u.form = u.form[:0]
