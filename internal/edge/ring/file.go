@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/span"
@@ -162,6 +163,28 @@ func (f *file) index(keys []uint64, terms []record.Term, s summary, offset int64
 	f.entries += int64(len(keys))
 }
 
+var indexBuffers reuse.Pool[[]byte]
+
+// reserve makes room in the indexes for a little more than a full file had, since growing would copy them several times.
+func (f *file) reserve(like fullFile) {
+	f.terms.terms = like.memory[:0]
+	if cap(like.memory) < like.terms {
+		f.terms.terms = make([]record.Term, 0, like.terms+like.terms/8)
+	}
+	each := int(like.entries+like.entries/8) / buckets * entryBytes
+	all := make([]byte, buckets*each)
+	for i := range f.buckets {
+		f.buckets[i] = all[i*each:][:0:each]
+	}
+}
+
+// fullFile is what the next file can learn from one that was filled.
+type fullFile struct {
+	entries int64
+	terms   int
+	memory  []record.Term // that of its terms, if no search has them
+}
+
 // seal ends the file and writes its indexes. If that fails, the one of traces stays in memory.
 func (f *file) seal(disk vfs.FS) {
 	if f.data != nil {
@@ -170,13 +193,15 @@ func (f *file) seal(disk vfs.FS) {
 		f.out.Release()
 		f.data, f.out = nil, nil
 	}
-	f.writeTerms(disk) // first, so that a crash in between has both made again
+	buf := indexBuffers.Get()
+	defer indexBuffers.Put(buf)
+	f.writeTerms(disk, buf) // first, so that a crash in between has both made again
 	header := le.AppendUint64(le.AppendUint64(le.AppendUint64(nil, uint64(f.first)), uint64(f.last)), uint64(f.size))
 	for i, b := range f.buckets {
 		f.counts[i] = uint32(len(b) / entryBytes)
 		header = le.AppendUint32(header, f.counts[i])
 	}
-	out := indexFormat.Wrap(make([]byte, 0, f.indexBytes()), header)
+	out := indexFormat.Wrap(slices.Grow((*buf)[:0], int(f.indexBytes())), header)
 	for _, b := range f.buckets {
 		out = le.AppendUint32(append(out, b...), codec.Checksum(b))
 	}

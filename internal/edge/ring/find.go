@@ -36,7 +36,7 @@ type Found struct {
 // Find returns the spans of some traces in all that was added before the call. If
 // ctx ends it returns what it has, with a gap.
 func (r *Ring) Find(ctx context.Context, s Search) Found {
-	files, loaded := r.current(ctx)
+	files, loaded := r.view(ctx, false)
 	if !loaded {
 		since, _ := r.Reach()
 		return Found{Since: since, Gaps: []exact.Gap{{From: 1, To: time.Now().UnixNano(), Why: "is still reading its ring after a restart"}}}
@@ -58,7 +58,10 @@ func (r *Ring) Find(ctx context.Context, s Search) Found {
 }
 
 // current returns the files with all that was added before the call, oldest first, unless ctx ends while the ring is being loaded.
-func (r *Ring) current(ctx context.Context) (files []*file, loaded bool) {
+func (r *Ring) current(ctx context.Context) (files []*file, loaded bool) { return r.view(ctx, true) }
+
+// view is current, but the open file has its list of terms only if that is asked for.
+func (r *Ring) view(ctx context.Context, terms bool) (files []*file, loaded bool) {
 	select {
 	case <-r.loaded:
 	case <-ctx.Done():
@@ -72,6 +75,9 @@ func (r *Ring) current(ctx context.Context) (files []*file, loaded bool) {
 		if f.buckets != nil { // writes only append to what the copy shares
 			files[i] = new(*f)
 			files[i].buckets = new(*f.buckets)
+			if f.terms.shared = f.terms.shared || terms; !terms {
+				files[i].terms.terms = nil
+			}
 		}
 	}
 	return files, true

@@ -87,10 +87,10 @@ type Ring struct {
 
 	disk  sync.Mutex // guards the rest
 	spare queue
-	limit int64   // the most that the files may take now
-	terms int     // how many the last full file had
-	files []*file // oldest first; only the last can be open
-	next  uint64  // the number of the next file
+	limit int64    // the most that the files may take now
+	full  fullFile // the last one
+	files []*file  // oldest first; only the last can be open
+	next  uint64   // the number of the next file
 }
 
 // queue is the requests that are not yet written.

@@ -3,6 +3,7 @@ package ring
 import (
 	"encoding/base64"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -172,5 +173,35 @@ func TestBorrowsTheDiskThatNothingElseNeeds(t *testing.T) {
 		takes("with less to spare", 2<<20)
 		spare.Store(-1 << 30)
 		takes("with nothing to spare", 1<<20)
+	})
+}
+
+func TestTheNextFileTakesOverTheMemoryOfTermsUnlessASearchHasThem(t *testing.T) {
+	withRing(t, Config{Bytes: 32 << 20, FileBytes: 64 << 10}, func(r *rig) {
+		// next fills the open file, and returns the terms of the one after it.
+		next := func() []record.Term {
+			for first, tries := uint64(math.MaxUint64), 0; ; tries++ {
+				r.addSpans(1+100*tries, 100, func(i int, s ptrace.Span) { s.Attributes().PutStr("order", fmt.Sprint(time.Now(), i)) })
+				r.Find(r.t.Context(), Search{})
+				r.Ring.disk.Lock()
+				f := r.open()
+				r.Ring.disk.Unlock()
+				if f == nil {
+					continue
+				}
+				if first = min(first, f.number); f.number > first {
+					return f.terms.terms
+				}
+			}
+		}
+		if a, b := next(), next(); &a[0] != &b[0] {
+			t.Error("the memory was not used again")
+		}
+		files, _ := r.current(r.t.Context())
+		searched := files[len(files)-1].terms.terms
+		want := slices.Clone(searched)
+		if next(); !slices.Equal(searched, want) {
+			t.Error("the terms changed under a search")
+		}
 	})
 }

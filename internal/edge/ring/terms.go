@@ -73,6 +73,7 @@ type termIndex struct {
 	terms     []record.Term
 	ends      []uint32 // of each request in terms
 	summaries []byte
+	shared    bool // a search may be reading terms, so the next file cannot have their memory
 
 	bucketEnds []uint32 // once it is written
 }
@@ -116,8 +117,8 @@ func (x *termIndex) bucketAt(i int) (offset, size int) {
 	return x.headerBytes() + x.requests*summaryBytes + 4 + (int(start)+i)*termBytes, int(x.bucketEnds[i]-start) * termBytes
 }
 
-// encode returns the index as it is on disk, for a file with so many bytes of records, and what stays of it in memory.
-func (x termIndex) encode(records int64) ([]byte, termIndex) {
+// encode returns the index as it is on disk, for a file with so many bytes of records, and what stays of it in memory. It uses the memory of buf.
+func (x termIndex) encode(buf []byte, records int64) ([]byte, termIndex) {
 	shift := min(bits.Len(uint(len(x.terms)/bucketTerms)), maxBucketBits)
 	var next [1 << maxBucketBits]uint32 // at first each bucket's size, then where its next entry goes
 	for _, t := range x.terms {
@@ -130,7 +131,7 @@ func (x termIndex) encode(records int64) ([]byte, termIndex) {
 		end += n
 		x.bucketEnds, header = append(x.bucketEnds, end), le.AppendUint32(header, end)
 	}
-	out := le.AppendUint32(make([]byte, 0, x.bytes()), uint32(x.headerBytes()-4))
+	out := le.AppendUint32(slices.Grow(buf[:0], int(x.bytes())), uint32(x.headerBytes()-4))
 	out = le.AppendUint32(append(termsFormat.Wrap(out, header), x.summaries...), codec.Checksum(x.summaries))
 	for i := range x.bucketEnds {
 		offset, size := x.bucketAt(i)
@@ -162,12 +163,13 @@ func scatter(out []byte, next *[1 << maxBucketBits]uint32, terms []record.Term, 
 }
 
 // writeTerms moves the index of terms to the disk. It is not synced, and is given up if that fails: the file is then scanned instead.
-func (f *file) writeTerms(disk vfs.FS) {
+func (f *file) writeTerms(disk vfs.FS, buf *[]byte) {
 	open := f.terms
 	if f.terms = (termIndex{}); open.requests == 0 {
 		return
 	}
-	out, written := open.encode(f.size)
+	out, written := open.encode(*buf, f.size)
+	*buf = out
 	index, err := disk.Create(f.name(termsSuffix))
 	if err != nil {
 		return

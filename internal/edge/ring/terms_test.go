@@ -21,9 +21,10 @@ func BenchmarkSeal(b *testing.B) {
 		}
 		x.add(summary{}, terms)
 	}
+	var buf []byte
 	began := testenv.ThreadTime()
 	for b.Loop() {
-		x.encode(0)
+		buf, _ = x.encode(buf, 0)
 	}
 	b.ReportMetric(float64(testenv.ThreadTime()-began)/float64(b.N*x.entries), "ns/term")
 }

@@ -14,7 +14,6 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/span/exact"
-	"tracefold/internal/span/record"
 )
 
 var errNoRoom = errors.New("its disk was nearly full")
@@ -79,7 +78,9 @@ func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
 	f.size += int64(len(out))
 	f.last = max(f.last, last)
 	if f.bytes() >= fileBytes || f.terms.entries >= maxFileTerms || f.terms.requests >= maxFileRequests {
-		r.terms = f.terms.entries
+		if r.full = (fullFile{entries: f.entries, terms: f.terms.entries}); !f.terms.shared {
+			r.full.memory = f.terms.terms
+		}
 		f.seal(r.fs)
 	}
 	return n
@@ -108,8 +109,8 @@ func (r *Ring) writable(need, now int64) (*file, error) {
 	f, err := createFile(r.fs, r.next, now)
 	r.next++
 	if err == nil {
-		f.terms.terms = make([]record.Term, 0, r.terms+r.terms/8) // growing would copy it several times
-		r.files = append(r.files, f)
+		f.reserve(r.full)
+		r.files, r.full.memory = append(r.files, f), nil
 	}
 	return f, err
 }
