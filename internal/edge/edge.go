@@ -88,6 +88,7 @@ func New(env node.Env) *Edge {
 		MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3, Remember: e.budget.frames,
 		Arrived: record.FrameArrived, Dropped: cfg.DropKeys, Owner: env.Owner(),
 		InTouch: func() bool { return time.Since(e.view.Current().Heard) < position.Every*3/2 },
+		Overloaded: func() bool { last := e.view.Current().Last(); return last != nil && last.Limit > 0 },
 	})
 	e.real = supply.New(supply.Config{
 		// The ring gives way well before the disk is so full that intake pushes back.

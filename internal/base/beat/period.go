@@ -6,13 +6,13 @@ import (
 )
 
 // Much of a beat's cost does not depend on how many requests it has, so a longer period saves CPU. The period
-// grows only while that gathers more requests, and while they are answered in good time (journal/group-commit-period.md).
+// grows only while that gathers more requests, and while they are answered in good time (journal/beat.md).
 const (
 	// Period is the least time from one beat to the next.
 	Period = 15 * time.Millisecond
 	// LongestPeriod is the most.
 	LongestPeriod = 25 * time.Millisecond
-	answerWithin  = 40 * time.Millisecond
+	answerWithin  = 45 * time.Millisecond
 
 	// The period changes by a small step on each beat, and shrinks by a large one if a beat is answered late.
 	// So at most one beat in 100 is late, unless the period is at its shortest.
@@ -20,30 +20,31 @@ const (
 	largeStep = 100 * smallStep
 )
 
-// tuner chooses the time from one beat to the next. The zero value is ready.
-type tuner struct {
+// Tuner chooses the time from one beat to the next. The zero value is ready.
+type Tuner struct {
 	mu    sync.Mutex
 	extra time.Duration // beyond Period
 }
 
 // cycle is the time that leads up to one beat.
 type cycle struct {
-	tuner  *tuner
+	tuner  *Tuner
 	began  time.Time
 	period time.Duration
 }
 
-func (t *tuner) change(by time.Duration) (period time.Duration) {
+func (t *Tuner) change(by time.Duration) (period time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.extra = min(max(t.extra+by, 0), LongestPeriod-Period)
 	return Period + t.extra
 }
 
-func (t *tuner) begin() cycle { return cycle{t, time.Now(), t.change(0)} }
+// Begin starts a cycle, and returns the run of its beat.
+func (t *Tuner) Begin() *Run { return &Run{cycle: cycle{t, time.Now(), t.change(0)}} }
 
-// end takes whether anything came in the last part of a cycle. If not, there are few senders or they wait for their answers, and waiting only slows them.
-func (t *tuner) end(gathered bool) {
+// End takes whether anything came in the last part of a cycle. If not, there are few senders or they wait for their answers, and waiting only slows them.
+func (t *Tuner) End(gathered bool) {
 	if gathered {
 		t.change(smallStep)
 	} else {

@@ -15,7 +15,7 @@ type poller struct {
 	urgent int // one of those that cannot wait for it, which Go's poller watches
 	file   *os.File
 	next   *Run
-	tuner  tuner
+	tuner  Tuner
 
 	mu     sync.Mutex
 	conns  map[int32]*conn
@@ -58,8 +58,8 @@ func (p *poller) run() {
 
 // beat makes one run of all that comes in a period, and reports whether anything did.
 func (p *poller) beat() bool {
-	c, events, last := p.tuner.begin(), 0, 0
-	p.next = &Run{cycle: c}
+	p.next = p.tuner.Begin()
+	c, events, last := p.next.cycle, 0, 0
 	for _, before := range [...]time.Duration{c.scale(early), 0} {
 		_ = p.file.SetReadDeadline(c.began.Add(c.period - before))
 		for ; p.awaitUrgent(); events++ {
@@ -69,7 +69,7 @@ func (p *poller) beat() bool {
 		events += last
 		p.next.start(before > 0)
 	}
-	p.tuner.end(last > 0)
+	p.tuner.End(last > 0)
 	return events > 0
 }
 

@@ -33,6 +33,8 @@ type Options struct {
 	Owner     string        // ends the name of this node's writer: none
 	// InTouch reports whether the node has just heard from its region in some other way: never.
 	InTouch func() bool
+	// Overloaded reports whether the region needs its CPU more than quick answers, so that late ones must not shorten the beat: never.
+	Overloaded func() bool
 	// Arrived returns when a frame's payload arrived, in Unix nanoseconds, or 0 if it cannot tell: 0.
 	Arrived func(payload []byte) int64
 }
@@ -47,6 +49,9 @@ func (o Options) withDefaults() Options {
 	o.Remember = cmp.Or(o.Remember, 64<<20)
 	if o.InTouch == nil {
 		o.InTouch = func() bool { return false }
+	}
+	if o.Overloaded == nil {
+		o.Overloaded = func() bool { return false }
 	}
 	if o.Arrived == nil {
 		o.Arrived = func([]byte) int64 { return 0 }

@@ -257,6 +257,9 @@ func (s *openSegment) advance() {
 	for len(s.inFlight) > 0 && s.inFlight[0].end <= acked {
 		s.w.noteLatency(time.Since(s.inFlight[0].sent))
 		s.inFlight[0].finish(nil)
+		if run := s.inFlight[0].lastRun; run != nil && !s.w.opts.Overloaded() {
+			run.Answered()
+		}
 		s.inFlight = slices.Delete(s.inFlight, 0, 1)
 	}
 	if len(s.inFlight) == 0 {

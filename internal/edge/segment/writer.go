@@ -95,9 +95,9 @@ func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte, t *b
 		return nil, nil, err
 	}
 	g.waiters = append(g.waiters, t)
-	if !inRun || time.Since(s.lastBeat) > 2*w.opts.Beat {
+	if run := t.Run(); !inRun || time.Since(s.lastBeat) > 2*max(w.opts.Beat, run.Period()) {
 		s.releaseAfter(w.opts.Beat)
-	} else if run := t.Run(); g.lastRun != run {
+	} else if g.lastRun != run {
 		g.lastRun = run
 		run.Later(func() {
 			w.mu.Lock()
