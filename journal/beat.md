@@ -82,6 +82,12 @@ This leans on the runtime's code, not on a promise. If a release changes it, an 
 A goroutine that waits for the disk now keeps its processor for up to 20 ms. With only four processors, a usual second's p99 was 41 and 35 ms, against 35 and 29 with the quick monitor.
 `GODEBUG=schedtrace=0` brings that back. We have not compared the two on separate small machines.
 
+### A beat of 15 to 25 ms
+
+This came later, in b28d206d, whose `journal/group-commit-period.md` has all the runs. The period grows by 50 µs on each beat that gathers requests until its end, and shrinks by 5 ms on each that is answered late.
+In three pairs of runs, sockets, disks and the scheduler took 1,267 to 1,329 ns with a fixed beat, and 1,064 to 1,161 with this one. The p99 was 29 to 37 ms, and 33 to 37.
+For some releases [nothing reported the late answers](bugs/D1510-the-beat-ignores-late-answers.md).
+
 ## What gained nothing
 
 | Idea | Result |
