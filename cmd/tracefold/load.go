@@ -46,7 +46,7 @@ type loadCmd struct {
 	NoGzip      bool          `group:"Senders" xor:"compression" help:"The same as --compression none."`
 	NoProfiles  bool          `group:"Senders" help:"Send spans only."`
 	RetryFor    time.Duration `group:"Senders" default:"5m" help:"Give a request up after this long."`
-	InFlight    int           `group:"Senders" default:"2048" help:"Unanswered requests in a region at which the load falls behind."`
+	InFlight    int           `group:"Senders" default:"2048" help:"Unanswered requests of spans, or of profiles, in a region at which the load falls behind."`
 	Client      clientFlags   `group:"Senders" embed:""`
 }
 

@@ -58,7 +58,7 @@ type Config struct {
 	Compression string
 	Security    Security
 	RetryFor    time.Duration // before a request is given up; by default 5 minutes, as in a Collector
-	InFlight    int           // requests in each region, past which the load falls behind; by default 2,048
+	InFlight    int           // requests of spans in each region, and as many of profiles, past which the load falls behind; by default 2,048
 
 	Record   io.Writer    // receives the record, if not nil
 	OnSecond func(Second) // is called about once a second, if not nil
@@ -212,24 +212,26 @@ type run struct {
 	tasks    sync.WaitGroup
 }
 
-// pace starts each job when it is due, without waiting for earlier answers.
+// pace starts each job when it is due, without waiting for earlier answers. Spans and profiles have different senders in a real
+// region, so each stream has its own requests in flight. Otherwise refused profiles would keep spans from being offered.
 func (r *run) pace(ctx context.Context, s *sender, jobs iter.Seq[job], start time.Time) {
 	if r.Duration > 0 && len(r.Replay) == 0 { // a replay sends everything, however late
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, start.Add(r.Duration+drain))
 		defer cancel()
 	}
+	slots := make(chan struct{}, r.InFlight)
 	for j := range jobs {
 		if !clock.Sleep(ctx, time.Until(j.due)) {
 			return
 		}
 		select {
-		case s.slots <- struct{}{}:
+		case slots <- struct{}{}:
 		case <-ctx.Done():
 			return
 		}
 		r.tasks.Go(func() {
-			defer func() { <-s.slots }()
+			defer func() { <-slots }()
 			r.do(s, j)
 		})
 	}

@@ -15,6 +15,7 @@ import (
 	"reflect"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -213,6 +214,28 @@ func TestTheAnswerToAProfileIsNoOTLP(t *testing.T) {
 		Workload: workload.Config{Variant: workload.Direct, SpansPerSecond: 1000, Services: workload.SmallServices}})
 	if err != nil || strings.Contains(fmt.Sprint(report), "not OTLP") {
 		t.Errorf("%v, %v", report, err)
+	}
+}
+
+// K1511.
+func TestRefusedProfilesDoNotHoldUpSpans(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var refused, since atomic.Int64
+	edge := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, _ = io.Copy(io.Discard, r.Body); r.URL.Path != "/v1/traces" {
+			refused.Add(1)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if refused.Load() > 0 && since.Add(1) == 3 {
+			cancel()
+		}
+	}))
+	defer edge.Close()
+	_, err := Run(ctx, Config{Duration: 30 * time.Second, Protocol: HTTP, InFlight: 1, RetryFor: time.Hour, Regions: []Region{{Name: "r1", Nodes: []Node{{HTTP: edge.Listener.Addr().String()}}}},
+		Workload: workload.Config{Variant: workload.Reference, SpansPerSecond: 1000, Services: workload.SmallServices}})
+	if err != nil || since.Load() < 3 {
+		t.Errorf("%d requests of spans came after a profile was refused: %v", since.Load(), err)
 	}
 }
 

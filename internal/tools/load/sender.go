@@ -26,13 +26,12 @@ type sender struct {
 	region   string
 	nodes    []*node
 	next     atomic.Uint64
-	slots    chan struct{} // one for each request in flight
 	retryFor time.Duration
 	direct   bool
 }
 
 func newSender(cfg *Config, region Region) (*sender, error) {
-	s := &sender{region: region.Name, slots: make(chan struct{}, cfg.InFlight), retryFor: cfg.RetryFor, direct: cfg.direct()}
+	s := &sender{region: region.Name, retryFor: cfg.RetryFor, direct: cfg.direct()}
 	for _, addresses := range region.Nodes {
 		n, err := dial(cfg, addresses)
 		if err != nil {
