@@ -60,7 +60,7 @@ So a trim of a half, which should free the core for the shards, takes the limit 
 | Change | What it gains | |
 |---|---|---|
 | Know a gRPC call by its first 2 KiB ([D602](bugs/D602-refused-bodies-cross-the-network.md)) | A refused call of 500 spans puts under 8 kB on the wire, where it put 85 | Kept |
-| After 30 s of over 1 MiB a second of refused HTTP bodies for each core, ask for a pause of 20 s, not 2 | Not measured. For the load generator's senders, arithmetic says half the tries | [A patch](longer-pauses.patch). SDKs give up on such a pause, so it needs a run that shows the gain |
+| After 30 s of over 1 MiB a second of refused HTTP bodies for each core, ask for a pause of 20 s, not 2 | Not measured. For the load generator's senders, arithmetic says half the tries | [A patch](longer-pauses.patch). SDKs give up on such a pause, so it needed a run that shows the gain. [It has since had one](what-carrying-still-costs.md#floods) |
 | Hold refusals for longer | Nothing. They were already held for the 4 s that a Collector's timeout allows | |
 
 **We have no comparison of goodput before and after.** In two tries at one, the machine's load reached 220 and 700, and the senders could not offer the flood. So the figures from the VMs stand, and the target is still missed.

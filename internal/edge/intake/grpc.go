@@ -97,7 +97,7 @@ func failure(err error, from string) *unary.Failure {
 	f := &unary.Failure{Code: uint32(r.grpc), Message: r.message, After: r.after}
 	if r.hinted() {
 		details, _ := proto.Marshal(r.status().Proto()) // the message is valid UTF-8
-		hint, _ := proto.Marshal(retryInfo)
+		hint, _ := proto.Marshal(r.retryInfo())
 		f.Binary = map[string][]byte{"grpc-status-details-bin": details, "google.rpc.retryinfo-bin": hint}
 	}
 	return f

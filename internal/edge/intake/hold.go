@@ -48,3 +48,47 @@ func (h *holds) next(now time.Time) time.Duration {
 	}
 	return hold
 }
+
+const (
+	// Over HTTP, a request's body crosses the network even if it is refused, which can cost as much as to take it.
+	// wastePerCore is how many such bytes a second take about a hundredth of a core.
+	wastePerCore = 1 << 20
+	// unknownBytes stands in for the size of a body that is sent in chunks.
+	unknownBytes = 64 << 10
+	// Once more have been coming for leastFlood, their senders are asked to wait for longPause. An SDK gives up on that, but so
+	// it would on most of so long a push-back. A Collector keeps its data for five minutes.
+	longPause = 20 * time.Second
+)
+
+// waste tells when the bodies of refused requests are taking the cores from the work that would end the refusals.
+type waste struct {
+	mu          sync.Mutex
+	allowed     *rate.Limiter
+	began, seen time.Time // the flood
+}
+
+func newWaste(perSecond int) *waste {
+	return &waste{allowed: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
+}
+
+// tooMuch counts one more such body, whose size is negative if it is not known. It reports whether its sender should wait for longPause.
+func (w *waste) tooMuch(now time.Time, size int64) bool {
+	if size < 0 {
+		size = unknownBytes
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.allowed.AllowN(now, int(min(size, int64(w.allowed.Burst())))) {
+		return false
+	}
+	if now.Sub(w.seen) > longPause+mostHold { // a shorter lull may be of senders that were told to wait
+		w.began = now
+	}
+	w.seen = now
+	return now.Sub(w.began) >= leastFlood
+}
+
+// putOff is a refusal whose sender is asked to wait for longPause.
+type putOff struct{ error }
+
+func (p putOff) Unwrap() error { return p.error }

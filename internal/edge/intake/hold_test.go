@@ -1,13 +1,19 @@
 package intake
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	spb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestARefusalOfTheWholeRegionIsHeld(t *testing.T) {
@@ -59,5 +65,53 @@ func TestABriefFloodOfRefusalsLeavesSDKsTimeToRetry(t *testing.T) {
 			}
 		}
 		now = now.Add(5 * time.Second)
+	}
+}
+
+// D1512.
+func TestOnlyALongFloodOfRefusedBodiesIsAskedToWaitForLonger(t *testing.T) {
+	const size = wastePerCore / 16
+	w, now := newWaste(wastePerCore), time.Now()
+	for _, phase := range []struct {
+		seconds, perSecond int
+		least, most        float64 // the share that is asked to
+	}{{100, 15, 0, 0}, {8, 160, 0, 0}, {2, 160, 0, 1}, {100, 160, 0.89, 0.91}, {40, 15, 0, 0.01}, {8, 160, 0, 0}} {
+		var long float64
+		all := phase.seconds * phase.perSecond
+		for range all {
+			if now = now.Add(time.Second / time.Duration(phase.perSecond)); w.tooMuch(now, size) {
+				long++
+			}
+		}
+		if share := long / float64(all); share < phase.least || share > phase.most {
+			t.Errorf("%+v: it was %.2f", phase, share)
+		}
+	}
+}
+
+// D1512.
+func TestOnlyAFloodedRegionAsksForTheLongPause(t *testing.T) {
+	t.Parallel()
+	for slim, want := range map[bool]time.Duration{false: retryAfter, true: longPause} {
+		sink := newMemorySink()
+		sink.admit = func() error { return RegionWide("behind") }
+		s := New(Config{Slim: func() bool { return slim }}, sink)
+		synctest.Test(t, func(t *testing.T) {
+			var answer *httptest.ResponseRecorder
+			s.waste = newWaste(1)
+			s.waste.allowed.SetLimit(0)
+			for began := time.Now(); time.Since(began) < 2*leastFlood; {
+				r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, tracesPath, bytes.NewReader(asProtobuf(traces(1, 1))))
+				r.Header.Set("Content-Type", typeProtobuf)
+				answer = httptest.NewRecorder()
+				s.Handler().ServeHTTP(answer, r)
+			}
+			var body spb.Status
+			must(0, proto.Unmarshal(answer.Body.Bytes(), &body))
+			hint := status.FromProto(&body).Details()[0].(*errdetails.RetryInfo).GetRetryDelay().AsDuration()
+			if header := answer.Header().Get("Retry-After"); answer.Code != http.StatusServiceUnavailable || header+"s" != want.String() || hint != want {
+				t.Errorf("slim is %t, and the answer is %d with a pause of %s s and %v", slim, answer.Code, header, hint)
+			}
+		})
 	}
 }

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -113,6 +114,10 @@ func (s *Server) takeHTTP(w http.ResponseWriter, r *http.Request, choose func(*h
 		read:     func() error { return c.readAll(r.Body, r.ContentLength) },
 		cutOff:   func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) },
 	}, decode)
+	// Only a flooded region is short of CPU. Any other push-back should end as soon as it can.
+	if _, all := errors.AsType[RegionWide](err); all && c.slim && s.waste.tooMuch(time.Now(), r.ContentLength) {
+		err = putOff{err}
+	}
 	return c.passed, err
 }
 
@@ -137,7 +142,7 @@ func refuseHTTP(w http.ResponseWriter, r *http.Request, err error, contentType s
 	beat.Sleep(r.Context(), ref.after)
 	switch ref.reason {
 	case unavailable:
-		w.Header().Set("Retry-After", strconv.Itoa(int(retryAfter.Seconds())))
+		w.Header().Set("Retry-After", strconv.Itoa(int(ref.pause().Seconds())))
 	case unauthenticated:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}

@@ -96,6 +96,7 @@ type Server struct {
 	cfg      Config
 	sink     Sink
 	budget   *budget
+	waste    *waste
 	dropping atomic.Pointer[dropping]
 
 	spans, profiles *queue
@@ -105,8 +106,8 @@ type Server struct {
 func New(cfg Config, sink Sink) *Server {
 	s := &Server{
 		cfg: cfg, sink: sink,
-		budget: &budget{account: cfg.Memory, now: time.Now},
-		spans:  newQueue(background.Cores() + 1), profiles: newQueue(profilePlaces(background.Cores(), cfg.Memory)),
+		budget: &budget{account: cfg.Memory, now: time.Now}, waste: newWaste(wastePerCore * background.Cores()),
+		spans: newQueue(background.Cores() + 1), profiles: newQueue(profilePlaces(background.Cores(), cfg.Memory)),
 	}
 	s.DropAlso(nil)
 	return s

@@ -65,6 +65,15 @@ type refusal struct {
 	message string
 	after   time.Duration // how long the answer is held
 	local   bool          // another node may take the request
+	putOff  bool
+}
+
+// pause is how long the sender should wait after the answer.
+func (r *refusal) pause() time.Duration {
+	if r.putOff {
+		return longPause
+	}
+	return retryAfter
 }
 
 // RegionWide is a Sink's reason to push back, which every node would give. The answer is held for a second or more. Senders
@@ -105,6 +114,7 @@ func refuse(err error, from string) *refusal {
 	}
 	if _, ok := errors.AsType[RegionWide](err); ok {
 		r.after = refusals.next(time.Now())
+		_, r.putOff = errors.AsType[putOff](err)
 	}
 	if _, ok := errors.AsType[NodeOnly](err); ok {
 		r.local = true
@@ -114,7 +124,9 @@ func refuse(err error, from string) *refusal {
 	return r
 }
 
-var retryInfo = &errdetails.RetryInfo{RetryDelay: durationpb.New(retryAfter)}
+func (r *refusal) retryInfo() *errdetails.RetryInfo {
+	return &errdetails.RetryInfo{RetryDelay: durationpb.New(r.pause())}
+}
 
 // hinted reports whether the status has retryInfo.
 func (r *refusal) hinted() bool { return r.reason == unavailable && !r.local }
@@ -123,7 +135,7 @@ func (r *refusal) hinted() bool { return r.reason == unavailable && !r.local }
 func (r *refusal) status() *status.Status {
 	s := status.New(r.grpc, r.message)
 	if r.hinted() {
-		s, _ = s.WithDetails(retryInfo) // fails only for code OK
+		s, _ = s.WithDetails(r.retryInfo()) // fails only for code OK
 	}
 	return s
 }

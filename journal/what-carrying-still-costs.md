@@ -1,0 +1,4 @@
+# What carrying still costs
+
+## Floods
+
