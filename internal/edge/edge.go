@@ -87,7 +87,7 @@ func New(env node.Env) *Edge {
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{
 		MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3, Remember: e.budget.frames,
 		Arrived: record.FrameArrived, Dropped: cfg.DropKeys, Owner: env.Owner(),
-		InTouch: func() bool { return time.Since(e.view.Current().Heard) < position.Every*3/2 },
+		InTouch:    func() bool { return time.Since(e.view.Current().Heard) < position.Every*3/2 },
 		Overloaded: func() bool { last := e.view.Current().Last(); return last != nil && last.Limit > 0 },
 	})
 	e.real = supply.New(supply.Config{
