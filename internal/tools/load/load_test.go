@@ -220,7 +220,7 @@ func TestTheAnswerToAProfileIsNoOTLP(t *testing.T) {
 // K1511.
 func TestRefusedProfilesDoNotHoldUpSpans(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var refused, since atomic.Int64
 	edge := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
