@@ -37,6 +37,10 @@ The edges' processes were only 37% busy. The commit waited for a few of them.
 | [The owner's bounds](bugs/D1574-a-large-region-gave-up-attributes.md) | Flags, and not time | One slot's worth, and all slots |
 | [A slot is read once](bugs/D1575-a-large-regions-slots-were-read-twice.md) | The slowest edges spare one fetch, and the reading that was half of their work for the plan | A test counts 64 merges where it counted 128. The half is from the run's profile |
 | [A stopping edge hands over at once](bugs/D1576-a-replay-began-only-after-the-stop.md) | Its replay begins 7 to 24 s sooner, and at least 12 s before the seal | The simulation, and 57 processes |
+| A holder splits the next four ranges of a replay before it is asked | From the new shard to the commit, 3.6 s where it took 17.2, with no more reads | A simulation of 30 edges, whose reads take a random time of 100 ms on average and whose computing takes none. One run of each |
+
+57 edges also ran as processes on four cores, at 4,000 spans/s, while nine of them were stopped in turn. Those windows reached the center 5 to 17 s after their seals with no flag, and `check` passed.
+After the load, other work took the machine to a load average of 800, and one more window was marked as down for 8 s.
 
 ### Fewer shards
 
@@ -69,6 +73,7 @@ That is one writer's second minute, with the definitions multiplied by 83. Encod
 |---|---|
 | A shard keeps definitions as bytes, and reads each at its first use | Writers could no longer share entries, so it would take more memory, and no fewer bytes would be sent |
 | A holder sends only the definitions that a slice uses | It would have to read every run, and know what each shard has |
+| A replay asks for several log positions at once | Its decoder says which definitions it has, so its requests depend on each other. The holders can read ahead without that |
 | Indexes in place of pointers in a dictionary | It halves what is left, which is now about a quarter of what it was |
 
 ## What stands in the way

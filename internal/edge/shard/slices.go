@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -94,21 +95,7 @@ func (s *slicer) appendSlice(ctx context.Context, dst []byte, req sliceRequest) 
 	frames := read(key.Segment, key.From, key.To)
 	var sp *split
 	if !req.Pick {
-		shared := &s.splits
-		if !req.Ahead.Empty() {
-			shared = &s.replays
-		}
-		sp = shared.take(req, func() (*record.Range, error) { // for all owners, so it outlasts this one's patience
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
-			defer cancel()
-			return background.Compute(ctx, queue, func() (*record.Range, error) {
-				r, err := record.Split(frames)
-				if err == nil {
-					r.Keep(req.unread())
-				}
-				return r, err
-			})
-		})
+		sp = s.split(ctx, queue, req, frames)
 	}
 	if sp == nil {
 		dst = slices.Grow(dst, int(min(max(key.To-key.From, 0), 64<<20))*min(req.Partitions.Len()*9/8+4, record.Partitions)/record.Partitions) // about its share
@@ -123,11 +110,31 @@ func (s *slicer) appendSlice(ctx context.Context, dst []byte, req sliceRequest) 
 	return r.Append(dst, req.Partitions, req.Have), nil
 }
 
+// split returns the split of req's range, or nil if there is no room for one.
+func (s *slicer) split(ctx context.Context, queue background.Queue, req sliceRequest, frames iter.Seq2[[]byte, error]) *split {
+	shared := &s.splits
+	if !req.Ahead.Empty() {
+		shared = &s.replays
+	}
+	return shared.take(req, func() (*record.Range, error) { // for all owners, so it outlasts this one's patience
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		defer cancel()
+		return background.Compute(ctx, queue, func() (*record.Range, error) {
+			r, err := record.Split(frames)
+			if err == nil {
+				r.Keep(req.unread())
+			}
+			return r, err
+		})
+	})
+}
+
 // answer may append to buf.
 func (n *Node) answer(ctx context.Context, buf []byte, req sliceRequest) ([]byte, error) {
 	if req.CountedBy != 0 {
 		return n.findResends(ctx, resendsKey{req.Range, req.CountedBy})
 	}
+	defer n.readAhead(ctx, req)
 	return n.slicer.appendSlice(ctx, buf, req)
 }
 
