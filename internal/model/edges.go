@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -46,6 +45,14 @@ type graph struct {
 	rows   []*span.Row
 	owners []*Service
 	facts  []rowFacts
+
+	members []describedService
+	numbers []uint32 // by row: the place of its service there
+}
+
+type describedService struct {
+	*Service
+	described *lazy[bool] // see graph.describe
 }
 
 // rowFacts is what each path needs of its row.
@@ -56,30 +63,47 @@ type rowFacts struct {
 	weight    float64 // by sampling
 }
 
+// graph returns that of all rows.
 func (m *Model) graph() (graph, error) {
-	var services []*Service
+	g, err := m.newGraph()
+	if err != nil {
+		return graph{}, err
+	}
+	return g, background.Each(len(g.members), func(_, i int) error { return g.describe(uint32(i)) })
+}
+
+// newGraph returns a graph that has decoded no service yet. A late answer needs only a few.
+func (m *Model) newGraph() (graph, error) {
+	g := graph{Model: m, rows: make([]*span.Row, m.rows), owners: make([]*Service, m.rows), facts: make([]rowFacts, m.rows), numbers: make([]uint32, m.rows)}
 	for s, err := range m.services("") {
 		if err != nil {
 			return graph{}, err
 		}
-		services = append(services, s)
-	}
-	err := background.Each(len(services), func(_, i int) error { _, err := services[i].Rows(); return err })
-	if err != nil {
-		return graph{}, err
-	}
-	g := graph{m, make([]*span.Row, m.rows), make([]*Service, m.rows), make([]rowFacts, m.rows)}
-	return g, background.Each(len(services), func(_, i int) error {
-		s, places := services[i], map[[2]string]outcome{}
-		for j, row := range s.rows.value {
-			n := s.FirstRow + uint32(j)
-			g.rows[n], g.owners[n] = row, s
-			where := [...]string{row.Value(span.DimNamespace), row.Value(span.DimEnvironment)}
-			places[where] = cmp.Or(places[where], answeredBy+outcome(n))
-			g.facts[n] = rowFacts{call.Of(row), s.CallsCoarsened(n), places[where], span.Weight(row.Value(span.DimSampling))}
+		for n := s.FirstRow; n < s.EndRow; n++ {
+			g.owners[n], g.numbers[n] = s, uint32(len(g.members))
 		}
-		return nil
+		g.members = append(g.members, describedService{s, new(lazy[bool])})
+	}
+	return g, nil
+}
+
+// describe fills in the rows and facts of one of g.members. It is safe for concurrent use.
+func (g *graph) describe(service uint32) error {
+	s := &g.members[service]
+	_, err := s.described.get(func() (bool, error) {
+		rows, err := s.Rows()
+		places := map[[2]string]outcome{}
+		for j, row := range rows {
+			n, own := s.FirstRow+uint32(j), call.Of(row)
+			where := [...]string{own.Namespace, row.Value(span.DimEnvironment)}
+			if places[where] == 0 {
+				places[where] = answeredBy + outcome(n)
+			}
+			g.rows[n], g.facts[n] = row, rowFacts{own, s.CallsCoarsened(n), places[where], span.Weight(row.Value(span.DimSampling))}
+		}
+		return true, err
 	})
+	return err
 }
 
 func (g graph) end(k flat.Key) End {
@@ -111,10 +135,8 @@ type verdict struct {
 	above   call.Above
 }
 
-func (g graph) judge(trees *group.Group) Verdicts { return g.judgeInto(new(Verdicts), trees) }
-
-// judgeInto is judge in the memory of the last verdicts that it put into v.
-func (g graph) judgeInto(v *Verdicts, trees *group.Group) Verdicts {
+// judge returns the verdicts of a group, in the memory of the last that it put into v.
+func (g graph) judge(v *Verdicts, trees *group.Group) Verdicts {
 	return v.judge(trees, func(path int32) *call.Span { return g.span(trees.Paths[path].Row) })
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
@@ -99,35 +100,67 @@ func (m *Model) Callers(anchors []stitch.End) ([]Boundary, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := m.graph()
+	rows, err := m.newGraph()
 	if err != nil {
 		return nil, err
 	}
 	links := (&stitch.Links{Anchors: anchors}).ByPiece()
 	var wanted []int
-	for number, h := range c.Groups {
-		if len(links.Within(h.First, h.End).Anchors) > 0 {
+	for _, a := range links.Anchors {
+		if len(wanted) > 0 && a.Piece < c.Groups[wanted[len(wanted)-1]].End {
+			continue
+		}
+		if number := c.GroupOf(a.Piece); number >= 0 {
 			wanted = append(wanted, number)
 		}
 	}
 	runs := c.Runs(wanted)
-	found := make([]Ends, len(runs))
-	err = background.Each(len(runs), func(_, i int) error {
-		return m.Groups(runs[i], func(number int, g *Group) {
+	found, readers := make([][]Boundary, 2*len(runs)+1), make([]anchorReader, background.Cores())
+	err = background.Each(len(runs), func(worker, i int) error {
+		r := &readers[worker]
+		r.ends.Callers, r.ends.Callees = r.ends.Callers[:0], r.ends.Callees[:0]
+		err := m.storedGroups(runs[i], func(number int, stored []byte) error {
 			h := &c.Groups[number]
-			g.Links = links.Within(h.First, h.End)
-			found[i].add(rows, &unpacked{Group: *g, first: h.First, windows: g.Windows(nil)}, rows.judge(g.Group))
+			return r.read(rows, stored, h.First, links.Within(h.First, h.End))
 		})
+		found[i], found[len(runs)+1+i] = slices.Clone(r.ends.Callers), slices.Clone(r.ends.Callees)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	var ends Ends
-	for _, part := range found {
-		ends.Callers, ends.Callees = append(ends.Callers, part.Callers...), append(ends.Callees, part.Callees...)
+	var flat Ends
+	flat.addFlat(anchors)
+	found[len(runs)] = flat.Callers
+	return slices.Concat(found...), nil
+}
+
+// anchorReader finds the anchors of one group after another. It reads only as much of each as that takes, and always into the same memory.
+type anchorReader struct {
+	plain    []byte
+	room     group.Room
+	group    unpacked
+	verdicts Verdicts
+	ends     Ends
+}
+
+// read adds the ends of a stored group, given the number of its first piece.
+func (r *anchorReader) read(rows graph, stored []byte, first uint32, links stitch.Links) (err error) {
+	if r.plain, _, err = rows.plainGroup(stored, r.plain); err != nil {
+		return err
 	}
-	ends.addFlat(anchors)
-	return append(ends.Callers, ends.Callees...), nil
+	in, g := codec.NewReader(r.plain), &r.group
+	if g.Group = (Group{Group: r.room.ReadPlain(in, rows.old), Links: links}); in.Err() != nil {
+		return in.Err()
+	}
+	for _, p := range g.Paths {
+		if err := rows.describe(rows.numbers[p.Row]); err != nil {
+			return err
+		}
+	}
+	g.first, g.windows = first, g.Windows(g.windows)
+	r.ends.add(rows, g, rows.judge(&r.verdicts, g.Group.Group))
+	return nil
 }
 
 // addFlat adds those of some anchors whose spans were counted flat.
@@ -145,6 +178,10 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 	for b := range g.Blocks {
 		block := &g.Blocks[b]
 		links := g.Links.Within(first, first+block.Pieces)
+		if len(links.Anchors)+len(links.Fragments)+len(links.Claims) == 0 {
+			first += block.Pieces
+			continue
+		}
 		f.block, f.base, f.tops, f.cells, f.exposed = block, first, nil, nil, nil
 		if len(links.Fragments)+len(links.Claims) > 0 && g.Fragment {
 			f.cells = innerCells(block)

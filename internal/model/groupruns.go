@@ -9,7 +9,7 @@ const (
 	mostGapBytes = 128 << 10 // between two groups of a run
 )
 
-// Runs divides some groups, which are in order, into lists that Groups reads with one call each.
+// Runs divides some groups, which are in order, into lists that storedGroups reads with one call each.
 func (c *Catalog) Runs(numbers []int) (runs [][]int) {
 	for len(numbers) > 0 {
 		n, first := 1, c.Groups[numbers[0]].blob
@@ -25,8 +25,8 @@ func (c *Catalog) Runs(numbers []int) (runs [][]int) {
 	return runs
 }
 
-// Groups calls fn with each group of one of the Catalog's Runs.
-func (m *Model) Groups(run []int, fn func(number int, g *Group)) error {
+// storedGroups calls fn with each group of one of the Catalog's Runs, as the query index has it.
+func (m *Model) storedGroups(run []int, fn func(number int, stored []byte) error) error {
 	c, err := m.Catalog()
 	if err != nil {
 		return err
@@ -49,14 +49,12 @@ func (m *Model) Groups(run []int, fn func(number int, g *Group)) error {
 	}
 	for _, number := range run {
 		b, err := stored(number)
+		if err == nil {
+			err = fn(number, b)
+		}
 		if err != nil {
 			return err
 		}
-		g, err := m.decodeGroup(number, b)
-		if err != nil {
-			return err
-		}
-		fn(number, g)
 	}
 	return nil
 }

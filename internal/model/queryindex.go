@@ -183,22 +183,11 @@ func (m *Model) Group(g int) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := m.storedGroup(c, g)
+	stored, err := m.storedGroup(c, g)
 	if err != nil {
 		return nil, err
 	}
-	return m.decodeGroup(g, b)
-}
-
-// decodeGroup reads a group from its bytes in the query index.
-func (m *Model) decodeGroup(g int, b []byte) (_ *Group, err error) {
-	places := codec.NewReader(b)
-	if !m.old {
-		b = places.Bytes()
-	}
-	if m.bare < m.size {
-		b, err = decompressor.DecodeAll(b, nil)
-	}
+	b, places, err := m.plainGroup(stored, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -220,6 +209,17 @@ func (m *Model) decodeGroup(g int, b []byte) (_ *Group, err error) {
 		read.Places = readPlaces(places, len(read.Paths))
 	}
 	return read, cmp.Or(err, in.Err(), places.Err())
+}
+
+// plainGroup returns what appendPlain made of a group, perhaps in the memory of buf, and a reader of its places.
+func (m *Model) plainGroup(stored, buf []byte) (plain []byte, places *codec.Reader, err error) {
+	if plain, places = stored, codec.NewReader(stored); !m.old {
+		plain = places.Bytes()
+	}
+	if m.bare < m.size {
+		plain, err = decompressor.DecodeAll(plain, buf[:0])
+	}
+	return plain, places, cmp.Or(err, places.Err())
 }
 
 func (m *Model) chunkOf(group int) int {

@@ -202,11 +202,13 @@ func (w *queryIndexWriter) finish(profiles []quickProfiles, last ...[]byte) scra
 			size += len(part)
 		}
 	}
+	for _, p := range profiles {
+		size += len(p.series)
+	}
 	blobs, tail := make([]byte, 0, size), []byte(nil)
 	index := w.links.references
 	index = binary.AppendUvarint(index, uint64(len(profiles)))
 	for _, p := range profiles {
-		blobs = slices.Grow(blobs, len(p.series)+size)
 		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
 	}
 	index = binary.AppendUvarint(index, uint64(len(w.arrangements)))

@@ -77,7 +77,7 @@ func (m *Model) Tally(into *scratch.File) (*Tally, error) {
 		w.graph, w.notes, w.bins = g, w.notes[:0], w.bins[:0]
 		found := Ends{packed: &ends[chunk]}
 		for u := range groups {
-			v := g.judgeInto(&w.verdicts, u.Group.Group)
+			v := g.judge(&w.verdicts, u.Group.Group)
 			w.add(u, v)
 			found.add(g, u, v)
 		}

@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,19 +69,24 @@ type changeCounter struct {
 	like    []likeEnds
 	callees map[likeCalls]map[string]bool // see Joins
 	filed   []Filed
-	sides   map[side]*side      // the first of each, as each batch decodes its own
-	numbers map[likeEnds]uint32 // in like, by those first sides
+	batches int
+	numbers map[sideOfParty]uint32 // in like, as each batch decodes its own sides
 
 	// Of the ends at hand.
-	known         map[likeEnds]uint32 // numbers, by their own sides
+	known         map[likeEnds]uint32 // places in like
 	before, after settling
 	causes        causes
 	old           []*end
 }
 
+type sideOfParty struct {
+	side
+	party *Party
+}
+
 func newChangeCounter(filed []Filed, mergeAt int) *changeCounter {
 	return &changeCounter{
-		mergeAt: mergeAt, like: []likeEnds{{}}, callees: map[likeCalls]map[string]bool{}, filed: filed, sides: map[side]*side{}, numbers: map[likeEnds]uint32{},
+		mergeAt: mergeAt, like: []likeEnds{{}}, callees: map[likeCalls]map[string]bool{}, filed: filed, numbers: map[sideOfParty]uint32{},
 	}
 }
 
@@ -114,7 +120,7 @@ func (f Filed) leaveOut(before, after map[correction]bool, old, all []*end) {
 
 // add adds what the new ones among some ends change. The ends are in order.
 func (c *changeCounter) add(ends []*end, atOnce int) {
-	c.known = map[likeEnds]uint32{}
+	c.batches, c.known = c.batches+1, map[likeEnds]uint32{}
 	for few := range families(ends, atOnce) {
 		c.old = slices.DeleteFunc(append(c.old[:0], few...), (*end).isNew)
 		if c.settle(c.old, few); len(c.changes) >= c.mergeAt {
@@ -134,13 +140,12 @@ func (c *changeCounter) number(e *end) uint32 {
 	if n != 0 {
 		return n
 	}
-	like := likeEnds{c.sides[*e.side], e.party}
-	if like.side == nil {
-		like.side, c.sides[*e.side] = e.side, e.side
+	if n = uint32(len(c.like)); c.batches > 1 { // most steps have one, and to look a side up costs more than the rest of this
+		n = cmp.Or(c.numbers[sideOfParty{*e.side, e.party}], n)
+		c.numbers[sideOfParty{*e.side, e.party}] = n
 	}
-	if n = c.numbers[like]; n == 0 {
-		n = uint32(len(c.like))
-		c.numbers[like], c.like = n, append(c.like, like)
+	if int(n) == len(c.like) {
+		c.like = append(c.like, likeEnds{e.side, e.party})
 	}
 	c.known[likeEnds{e.side, e.party}] = n
 	return n

@@ -29,6 +29,9 @@ func (x *Index) Counts(t Table) Table {
 
 // addCounts makes those copies. Nothing more may be added to the tables.
 func (w *writer) addCounts() {
+	if w.packed[CallCounts] {
+		return
+	}
 	w.pack(Calls, ExactCalls)
 	all, x := slices.Collect(maps.Values(w.services)), &Index{base: w.base}
 	_ = background.Each(len(all), func(_, i int) error {

@@ -62,7 +62,10 @@ func begin(m *model.Model, region string, start time.Time, known Memory, joined 
 	steps := []func() error{func() error {
 		open, callees, callers = w.addTally(tally, places, oldPeers, region, known, joined)
 		tally = nil
-		return errors.Join(w.addTimelines(m, services), w.addSuspects(services))
+		err := w.addTimelines(m, services)
+		w.addCounts() // now, as the suspects must wait for the end of the file
+		w.pack(Deployments)
+		return errors.Join(err, w.addSuspects(services))
 	}, func() (err error) { guide, err = finishGuide(); return err }}
 	if m.TallyBytes() < largeTally {
 		err = background.All(steps...)

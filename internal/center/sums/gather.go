@@ -505,6 +505,27 @@ func (g *gathering) follow(p *Party, groups *groupSet) error {
 	return g.gatherClaimed(p, claimed)
 }
 
+// sortEnds sorts by compareEnds. It copies out what mostly decides that, as each end is somewhere else in memory.
+func sortEnds(ends []*end) {
+	type keyed struct {
+		piece uint64
+		*end
+	}
+	all := make([]keyed, len(ends))
+	for i, e := range ends {
+		all[i] = keyed{uint64(e.party.order)<<32 | e.group>>32, e}
+	}
+	slices.SortFunc(all, func(a, b keyed) int {
+		if a.piece != b.piece {
+			return cmp.Compare(a.piece, b.piece)
+		}
+		return compareEnds(a.end, b.end)
+	})
+	for i := range all {
+		ends[i] = all[i].end
+	}
+}
+
 // compareEnds is an order that does not depend on when ends were found.
 func compareEnds(a, b *end) int {
 	if a.party != b.party {

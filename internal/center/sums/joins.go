@@ -54,7 +54,7 @@ func Join(parties []*Party, filed []Filed, memoryBytes int64) (*Joins, error) {
 	keys := int(max(memoryBytes/keyBytes, 1))
 	counter := newChangeCounter(filed, 4*keys)
 	err := gather(parties, keys, func(ends []*end) {
-		slices.SortFunc(ends, compareEnds)
+		sortEnds(ends)
 		counter.add(ends, min(keys, fewEnds))
 	})
 	if err != nil {

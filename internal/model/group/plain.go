@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 // AppendPlain appends a whole group, in a form that needs no other group and is quick to read.
@@ -19,6 +20,23 @@ func ReadPlain(r *codec.Reader, old bool) *Group {
 	p, g := plain{r: r}, &Group{Outline: new(Outline), Old: old}
 	p.group(g)
 	return g
+}
+
+// Room is the memory of one group after another. The zero value is ready.
+type Room struct {
+	plain
+	read    Group
+	outline Outline
+}
+
+// ReadPlain returns a group that is valid until its next call.
+func (r *Room) ReadPlain(in *codec.Reader, old bool) *Group {
+	p := &r.plain
+	p.r, p.lent, r.outline, r.read = in, true, Outline{}, Group{Outline: &r.outline, Old: old}
+	p.runs, p.bins, p.octaves, p.cells, p.paths = p.runs[:0], p.bins[:0], p.octaves[:0], p.cells[:0], p.paths[:0]
+	p.starts, p.junctions, p.shapes = p.starts[:0], p.junctions[:0], p.shapes[:0]
+	p.group(&r.read)
+	return &r.read
 }
 
 // AppendTimes appends what models have had since version 5, and AppendPlain leaves out.
@@ -77,6 +95,22 @@ type plain struct {
 	runs    []Run
 	bins    []Bin
 	octaves []Octave
+
+	// Only a Room uses these, and uses all arenas again.
+	lent      bool
+	paths     []Path
+	starts    []UsualStart
+	junctions []Junction
+	shapes    []Shape
+	cells     []Cell
+}
+
+// ifLent returns an arena of a Room, or nil.
+func ifLent[T any](p *plain, arena *[]T) *[]T {
+	if p.lent {
+		return arena
+	}
+	return nil
 }
 
 func number[T ~uint8 | ~uint16 | ~uint32 | ~int32 | ~int64](p *plain, v *T) {
@@ -108,7 +142,11 @@ func (p *plain) flag(v *bool) {
 func list[T any](p *plain, s *[]T, arena *[]T) []T {
 	if p.r == nil {
 		p.b = binary.AppendUvarint(p.b, uint64(len(*s)))
-	} else if n := p.r.Count(); n > 0 && arena != nil {
+	} else if n := p.r.Count(); n > 0 && arena != nil && p.lent {
+		*arena = reuse.Reserve(*arena, n)
+		*s = take(arena, n)
+		clear(*s)
+	} else if n > 0 && arena != nil {
 		*s = take(arena, n)
 	} else if n > 0 {
 		*s = make([]T, n)
@@ -135,7 +173,7 @@ func (p *plain) outline(g *Outline) {
 	number(p, &g.Pieces)
 	p.flag(&g.Fragment)
 	var last Path
-	for i := range list(p, &g.Paths, nil) {
+	for i := range list(p, &g.Paths, ifLent(p, &p.paths)) {
 		path := &g.Paths[i]
 		if number(p, &path.Row); p.old {
 			path.Operation = path.Row
@@ -154,10 +192,10 @@ func (p *plain) outline(g *Outline) {
 func (p *plain) group(g *Group) {
 	p.old = g.Old
 	p.outline(g.Outline)
-	for i := range list(p, &g.UsualStarts, nil) {
+	for i := range list(p, &g.UsualStarts, ifLent(p, &p.starts)) {
 		p.usualStart(&g.UsualStarts[i], int32(i))
 	}
-	for i := range list(p, &g.Shapes, nil) {
+	for i := range list(p, &g.Shapes, ifLent(p, &p.shapes)) {
 		s := &g.Shapes[i]
 		number(p, &s.Path)
 		number(p, &s.Size)
@@ -168,7 +206,7 @@ func (p *plain) group(g *Group) {
 		number(p, &b.Pieces)
 		number(p, &b.Spans)
 		p.runList(&b.Roots)
-		for j := range list(p, &b.Cells, nil) {
+		for j := range list(p, &b.Cells, ifLent(p, &p.cells)) {
 			p.from(path, &b.Cells[j].Path)
 			p.cell(&b.Cells[j])
 			path = b.Cells[j].Path
@@ -193,7 +231,7 @@ func (p *plain) usualStart(h *UsualStart, path int32) {
 		p.flag(&h.Queued)
 		number(p, &h.Awaited)
 	}
-	for i := range list(p, &h.With, nil) {
+	for i := range list(p, &h.With, ifLent(p, &p.junctions)) {
 		j := &h.With[i]
 		p.from(max(path-64, 0), &j.After)
 		number(p, &j.Chance[0])
