@@ -69,10 +69,22 @@ func (w workspace) takeEarly(m *model.Model) (release func(), ok bool) {
 }
 
 // borrow is takeEarly from the memory for whole models. The model must be read through the loan.
+// A model that fits neither part takes all of that for crossing ones, and borrows the rest.
 func (w workspace) borrow(m *model.Model, through *loan) (release func(), ok bool) {
 	need := m.TallyBytes()
+	var own int64
+	if need > w.most {
+		own = w.most
+	}
 	through.recalled = *w.recall.Load()
-	return func() { w.summing.Release(need) }, w.summing.TryAcquire(need)
+	if !w.crossing.TryAcquire(own) {
+		return nil, false
+	}
+	if !w.summing.TryAcquire(need - own) {
+		w.crossing.Release(own)
+		return nil, false
+	}
+	return func() { w.crossing.Release(own); w.summing.Release(need - own) }, true
 }
 
 // loan reads a model that is crossing a link, and fails if the link is slow once the model's memory has been recalled.

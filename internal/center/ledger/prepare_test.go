@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
@@ -96,6 +98,26 @@ func TestASecondRegionIsPreparedUntilAWholeModelNeedsItsMemory(t *testing.T) {
 					t.Errorf("%d models were prepared", prepared.Load())
 				}
 				time.Sleep(time.Until(crossed))
+			})
+		})
+	}
+}
+
+// D1530: each half of the memory is too small for the model. The second try shows that the first gave back all that it took.
+func TestAModelThatNeedsOverHalfOfTheMemoryIsPreparedToo(t *testing.T) {
+	w := ownNames(t, 0)
+	m, err := model.Open(w.Model)
+	must(t, err)
+	for memory, want := range map[int64]bool{m.TallyBytes() * 3 / 2: true, m.TallyBytes() * 3 / 4: false} {
+		t.Run(fmt.Sprint(want), func(t *testing.T) {
+			run(t, ledger.Config{MemoryBytes: memory}, func(t *testing.T, c center) {
+				p := c.chain(0, "", w)[0]
+				for range 2 {
+					if got := c.Ledger.Prepare(t.Context(), "r1", p.Entry, sums.InMemory(w.Model)) != nil; got != want {
+						t.Errorf("with %d bytes for a model that needs %d, prepared: %v", memory, m.TallyBytes(), got)
+					}
+				}
+				c.send(p)
 			})
 		})
 	}
