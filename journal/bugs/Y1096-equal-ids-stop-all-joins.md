@@ -1,6 +1,6 @@
 # Y1096: a job whose runs all have the same ids stops the joins of every region
 
-**Status:** open. No fix has been tried.
+**Status:** fixed. The memory that so many ends of one key take is part of [Y1091](Y1091-leaked-parent-kills-center.md).
 
 **Found by** a model-run tester of the system's limits, on 0ab53f81.
 
@@ -17,4 +17,11 @@ Even 6,000 such runs were still not joined a minute after the job, in three runs
 
 **Runs.** `equal_ids_stop_all_joins`: 2 runs of 2.
 
-**Tests.** `extremes/equal_ids_stop_all_joins` is expected to fail.
+**Fix.** Once a key has over 64 callers, they are sorted into kinds that a join treats alike, and by time within each (`center/sums/crowds.go`). A child looks for its parent among the four nearest of each kind.
+What a child does to every caller, such as closing its open call, only the first two children of each kind do. A caller's lead, wrapper and strays are found by a search for its piece.
+The same loops were in fostering, in pairing Zipkin's servers, and under parents that were counted flat, and all now go this way.
+
+A key with up to 64 callers is joined exactly as before. Past that, a child that is equally near to two callers may get the other one than it did.
+With the limit set to 0, so that every key was a crowd, the center's tests of calls and joins all passed.
+
+**Tests.** `TestRunsWithTheSameIDsAreEachJoinedWithLittleWork` in `internal/center/sums`, and `extremes/equal_ids_stop_all_joins`, in which the ordinary calls now show 9 s after the job.

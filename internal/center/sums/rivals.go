@@ -56,7 +56,7 @@ func (s *settling) doubtRivals(all []*fragment) {
 			continue
 		}
 		for _, rival := range f.parent.rivals {
-			trial := &settling{callers: s.callers, strays: s.strays, fragments: s.fragments, corrections: map[correction]bool{}, closed: map[openCall]correction{}}
+			trial := &settling{callers: s.callers, strays: s.strays, fragments: s.fragments, crowds: s.crowds, corrections: map[correction]bool{}, closed: map[openCall]correction{}}
 			moved := *f
 			moved.parent, moved.makings = rival, nil
 			trial.place(&moved)

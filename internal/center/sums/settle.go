@@ -74,6 +74,7 @@ type settling struct {
 	fragments   map[groupID]*fragment
 	corrections map[correction]bool
 	closed      map[openCall]correction
+	crowds      map[stitch.Key]*crowd
 
 	// Memory that each call of settle uses again.
 	all      []*fragment
@@ -89,7 +90,7 @@ type openCall struct {
 
 // settle returns the corrections that some ends, which are in order, make. They are valid until its next call.
 func (s *settling) settle(ends []*end) map[correction]bool {
-	s.callers, s.strays, s.fragments = emptied(s.callers), emptied(s.strays), emptied(s.fragments)
+	s.callers, s.strays, s.fragments, s.crowds = emptied(s.callers), emptied(s.strays), emptied(s.fragments), emptied(s.crowds)
 	s.corrections, s.closed, s.answered = emptied(s.corrections), emptied(s.closed), emptied(s.answered)
 	s.room.Reset()
 	s.lists.Reset()
@@ -184,7 +185,7 @@ func (s *settling) findParent(f *fragment) {
 		}
 		rank := func(a *end) int { return call.Rank(a.Span.Kind, e.Span.Kind, call.Crosses(&a.Span, &e.Span)) }
 		f.named, f.parent = e, e.parent
-		for _, a := range s.callers[e.key] {
+		for _, a := range s.nearCallers(e) {
 			if holds(a, e) && (f.parent == nil || cmp.Or(cmp.Compare(rank(a), rank(f.parent)), cmp.Compare(e.since(a).Abs(), e.since(f.parent).Abs())) < 0) {
 				f.parent = a
 			}
@@ -208,7 +209,7 @@ func (s *settling) foster(all []*fragment) (doubtful []*end) {
 		if own, foreign := s.flatParent(f.top); own || foreign {
 			continue
 		}
-		for _, a := range s.callers[f.top.key] {
+		for _, a := range s.callersFor(f.top, toFoster) {
 			switch {
 			case a.party != f.top.party || !a.check.Agrees(f.top.check) || !a.Span.MayName(&f.top.Span) || answered[openCall{a.id(), a.Place}]:
 			case a.Role == model.Foster:
@@ -230,9 +231,11 @@ func (s *settling) making(anchor *end) making {
 		}
 	}
 	lead := cmp.Or(anchor.lead, anchor)
-	for _, e := range s.callers[anchor.key] {
-		if anchor.Led && e.Role == model.Lead && e.id() == anchor.id() {
-			lead = e
+	if anchor.Led {
+		for _, e := range inPiece(s.callers[anchor.key], anchor) {
+			if e.Role == model.Lead && e.id() == anchor.id() {
+				lead = e
+			}
 		}
 	}
 	m := making{}.With(lead, &lead.Span, anchor.Failed)
@@ -320,7 +323,7 @@ func (s *settling) wrapper(lead *end) *end {
 		}
 		return s.making(f.parent).Lead
 	}
-	for _, e := range s.callers[lead.key] {
+	for _, e := range inPiece(s.callers[lead.key], lead) {
 		if e.Role == model.Wrapper && e.samePiece(lead) {
 			return e
 		}
@@ -350,7 +353,7 @@ func (s *settling) place(f *fragment) {
 	if a := f.parent; a.awaitsItsServer(m.Lead, f.named) {
 		s.closed[openCall{a.id(), uint32(a.key>>16) + a.Place}] = correction{what: timed, span: a, other: f.named}
 	}
-	for _, a := range s.callers[f.named.key] { // a client is answered though the parent is the server that shares its id
+	for _, a := range s.callersFor(f.named, toAnswer) { // a client is answered though the parent is the server that shares its id
 		if a != f.parent && holds(a, f.named) {
 			s.answer(s.making(a), f.named, false)
 		}

@@ -13,10 +13,10 @@ import (
 // pairTwins puts right what it can of that, and marks the rest. servers is the ends that have a server's own key.
 func (s *settling) pairTwins(servers []*end) {
 	for _, server := range servers {
-		for _, client := range s.callers[server.key] {
+		for _, client := range s.callersFor(server, toPair) {
 			paired := func(e *end) bool { return e.Role == model.Placed && e.samePiece(client) }
-			if client.Span.Kind != span.KindClient || !holds(client, server) || slices.ContainsFunc(s.callers[server.key], paired) ||
-				server.Role == model.Placed && slices.ContainsFunc(s.callers[server.key], func(e *end) bool { return e.Span.Kind == span.KindClient && e.samePiece(server) }) {
+			if client.Span.Kind != span.KindClient || !holds(client, server) || slices.ContainsFunc(inPiece(s.callers[server.key], client), paired) ||
+				server.Role == model.Placed && slices.ContainsFunc(inPiece(s.callers[server.key], server), func(e *end) bool { return e.Span.Kind == span.KindClient && e.samePiece(server) }) {
 				continue
 			}
 			strays := !client.Open && client.target.name != ""
@@ -38,7 +38,7 @@ func (s *settling) pairTwins(servers []*end) {
 
 // markStrays marks a client's children that end in other windows than it does, as each counts in its own.
 func (s *settling) markStrays(client, server *end) {
-	for _, stray := range s.strays[client.key] {
+	for _, stray := range inPiece(s.strays[client.key], client) {
 		if stray.id() != client.id() {
 			continue
 		}

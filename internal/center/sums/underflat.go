@@ -15,7 +15,7 @@ func (s *side) doubt() *Value {
 // flatParent reports whether the parent of a fragment's top was counted flat: in the top's own service, or in another.
 func (s *settling) flatParent(top *end) (own, foreign bool) {
 	own, foreign = top.underFlat, top.underFlat && top.foreign
-	for _, a := range s.callers[top.key] {
+	for _, a := range s.kindsOfCallers(top) {
 		if a.Role == model.Flat && a.check.Agrees(top.check) {
 			same := uint16(a.Place) == shortHash(top.name)
 			own, foreign = own || same, foreign || !same

@@ -33,7 +33,7 @@ func (s *settling) countUnplaced(ends []*end) {
 // countUnder counts an unplaced fragment under its parent, unless that is in its own service.
 func (s *settling) countUnder(top *end) {
 	found := false
-	for _, a := range s.callers[top.key] {
+	for _, a := range s.kindsOfCallers(top) {
 		flat := a.Role == model.Flat && a.check.Agrees(top.check)
 		if !flat && !holds(a, top) {
 			continue
