@@ -130,11 +130,24 @@ func (m *Merger) add(r *codec.Reader, rows []uint32, glossary *[]byte) []uint32 
 	m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
 	m.stretches.merge(r)
 	m.slowness.merge(r)
-	next := uint64(0)
-	for step := r.Uvarint(); step > 0 && step < tree.MaxRows-next; step = r.Uvarint() {
-		next += step
+	// The rows' cache misses overlap if a few are read before any is numbered.
+	var room [16]struct {
+		names.Ref
+		row uint64
+	}
+	for next, step := uint64(0), r.Uvarint(); step > 0 && step < tree.MaxRows-next; {
+		some := room[:0]
+		for ; step > 0 && step < tree.MaxRows-next && len(some) < len(room); step = r.Uvarint() {
+			next, some = next+step, some[:len(some)+1]
+			one := &some[len(some)-1]
+			one.Ref, one.row = names.ReadRef(r), next-1
+			m.numbers.Prefetch(one.Row)
+			m.ops.Prefetch(one.Op)
+		}
 		rows = reuse.Extend(rows, int(next))
-		rows[next-1] = m.number(names.ReadRef(r)) + 1
+		for i := range some {
+			rows[some[i].row] = m.number(some[i].Ref) + 1
+		}
 	}
 	m.forest.Read(r, rows, glossary)
 	if table := codec.NewReader(r.Bytes()); table.Len() > 0 {

@@ -209,6 +209,9 @@ func (b *Builder) findShapes(g *Group) {
 // intern returns the shape of each span of the member that was hashed last.
 func (b *Builder) intern(g *Group, m *member) []uint32 {
 	b.shapes = reuse.Resize(b.shapes, len(m.Nodes))
+	for i := 0; i < min(len(m.Nodes), 256) && len(g.Shapes) > 2048; i++ { // a smaller table is in the cache
+		b.shapeOf.Prefetch(b.hashes[len(m.Nodes)-1-i])
+	}
 	for i := len(m.Nodes) - 1; i >= 0; i-- {
 		shape := b.shapeOf.Add(b.hashes[i], uint32(len(g.Shapes))+1) - 1
 		if int(shape) == len(g.Shapes) {
@@ -227,13 +230,27 @@ func (b *Builder) newShape(m *member, i int) Shape {
 	for c := i + 1; c < i+int(s.Size); c += int(m.Nodes[c].Size()) {
 		b.children = append(b.children, uint64(paths[c])<<32|uint64(b.shapes[c]))
 	}
-	slices.Sort(b.children)
+	sortFew(b.children)
 	s.Children = room(&b.runs, len(b.children))
 	for _, c := range b.children {
 		s.Children = appendRun(s.Children, uint32(c))
 	}
 	s.Children = take(&b.runs, len(s.Children))
 	return s
+}
+
+// sortFew is slices.Sort for lists that are mostly short, or in order.
+func sortFew[T cmp.Ordered](list []T) {
+	if len(list) > 16 {
+		slices.Sort(list)
+		return
+	}
+	for i, v := range list {
+		for ; i > 0 && list[i-1] > v; i-- {
+			list[i] = list[i-1]
+		}
+		list[i] = v
+	}
 }
 
 func appendRun(runs []Run, shape uint32) []Run {

@@ -124,6 +124,8 @@ func (c *Coder) Decode(o *Outline) (*Group, error) {
 func (c *Coder) group(g *Group) {
 	c.g, c.states, c.times.after = g, c.states[:0], c.times.after[:0]
 	for p := range g.Paths {
+		next := &g.Paths[min(p+8, len(g.Paths)-1)]
+		c.ops.Prefetch(uint64(next.Operation)<<2 | uint64(next.Status))
 		at := int(c.ops.Add(uint64(g.Paths[p].Operation)<<2|uint64(g.Paths[p].Status), uint32(len(c.precedents))+1))
 		if at > len(c.precedents) {
 			c.precedents = append(c.precedents, precedent{})

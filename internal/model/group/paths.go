@@ -203,7 +203,7 @@ func (b *Builder) findOrder() {
 				}
 			}
 			if round > 0 {
-				slices.Sort(positions)
+				sortFew(positions)
 			}
 			for i, s := range siblings {
 				b.standings[s.path].moved.add(positions[i])
@@ -265,7 +265,21 @@ func (b *Builder) numberPaths(g *Group, scale func(row uint32) uint8) {
 		b.siblings[i].path = number[b.siblings[i].path]
 	}
 	for _, f := range b.families {
-		slices.SortStableFunc(b.siblingsOf(f), func(x, y sibling) int { return cmp.Compare(x.path, y.path) })
+		sortSiblings(b.siblingsOf(f))
+	}
+}
+
+// sortSiblings puts them in order of path, and keeps that of equal ones.
+func sortSiblings(siblings []sibling) {
+	if len(siblings) > 48 {
+		slices.SortStableFunc(siblings, func(x, y sibling) int { return cmp.Compare(x.path, y.path) })
+		return
+	}
+	for i, s := range siblings {
+		for ; i > 0 && siblings[i-1].path > s.path; i-- {
+			siblings[i] = siblings[i-1]
+		}
+		siblings[i] = s
 	}
 }
 
@@ -358,7 +372,7 @@ func (b *Builder) keepStages(siblings []sibling) {
 			b.stages = append(b.stages, s.stage)
 		}
 	}
-	slices.Sort(b.stages)
+	sortFew(b.stages)
 	rest, last := b.stages, uint32(0)
 	for i := range siblings {
 		switch s := &siblings[i]; {

@@ -32,9 +32,10 @@ type joiner struct {
 	met         [1 << 16]uint16             // all zero between uses
 	subsetOf    [1 << maxCauses]uint16
 	someSubsets []subset
-	part        spans    // of one caller
-	ofCaller    []uint32 // see numberCallers
-	places      []uint32 // see sample
+	groups      [maxColumns]group // of the class at hand
+	part        spans             // of one caller
+	ofCaller    []uint32          // see numberCallers
+	places      []uint32          // see sample
 	sampledOf   int
 }
 
@@ -266,8 +267,7 @@ func (b *builder) goesWithCaller(col cells, callers, ofCaller []uint32, traces i
 func (b *builder) addClass(c Class, s *spans, few group) {
 	c.fixed = b.fixed.Clone(s.fixed)
 	b.lostDependencies = b.lostDependencies || !b.joint && len(s.varying) > 1
-	var room [maxColumns]group
-	groups := b.factorize(room[:0], s, few)
+	groups := b.factorize(b.groups[:0], s, few)
 	c.factors, c.varies = b.factors.Take(len(groups)), len(groups) > 0
 	for i, g := range groups {
 		c.factors[i] = b.factor(s.varying, g)

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/shared"
@@ -330,12 +331,15 @@ type Encoded struct {
 // Encode encodes a slot's services.
 func Encode(services []*Counted) (e Encoded) {
 	var words []string
+	places := map[string]int{} // most services have the same words, so they are sorted only once each
 	for _, c := range services {
-		words = append(words, c.words...)
+		for _, word := range c.words {
+			if places[word] = 0; len(places) > len(words) {
+				words = append(words, word)
+			}
+		}
 	}
 	slices.Sort(words)
-	words = slices.Compact(words)
-	places := make(map[string]int, len(words))
 	for i, word := range words {
 		places[word] = i
 	}
@@ -402,6 +406,7 @@ func (r *row) byWindow(yield func(row) bool) {
 func (b *builder) arrange(segments []*segment, place func(uint64) Place) {
 	places, order := make([]Place, len(segments)), make([]uint64, 0, len(segments))
 	for i := range segments {
+		prefetch.Of(segments[min(i+2*ahead, len(segments)-1)])
 		if places[i] = place(segments[i].row); places[i].Row >= 0 {
 			order = append(order, uint64(places[i].Row)<<34|uint64(segments[i].status)<<32|uint64(i))
 		}

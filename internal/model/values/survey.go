@@ -45,6 +45,7 @@ type scratch struct {
 	used        []used              // from 1
 	joined      reuse.Slab[segment] // see coalesce
 	joinedCells reuse.Slab[uint32]
+	joinedAttrs reuse.Slab[attr]
 	suspects    reuse.Slab[suspect]
 
 	// By place in Owner.values.
@@ -214,15 +215,7 @@ func (b *builder) list(k *key) *key {
 // Their tallies are never 0, so no group lists them.
 func (b *builder) findRare() {
 	const never = 1 << 31 // among an opaque value's uses
-	for i, s := range b.segments {
-		if i%32 == 0 { // so that the cache misses overlap
-			for _, next := range b.segments[i:min(i+32, len(b.segments))] {
-				b.touched += next.cells[0] + next.cells[len(next.cells)-1]
-				for j := 0; j < len(next.attrs); j += 5 {
-					b.touched += next.attrs[j].id
-				}
-			}
-		}
+	for _, s := range b.segments {
 		many := b.manyValued[:0]
 		for _, a := range s.attrs {
 			k := b.keys[a.key]
