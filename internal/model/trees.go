@@ -171,12 +171,11 @@ type entrySorter struct {
 }
 
 // sort returns groups that are valid until its next call.
-func (s *entrySorter) sort(pieces []tree.Piece) [][]*tree.Piece {
+func (s *entrySorter) sort(pieces []*tree.Piece) [][]*tree.Piece {
 	s.windows.Reset(0)
 	s.entries.Reset(len(s.sizes))
 	s.entryOf, s.pieces, s.sizes, s.groups = reuse.Resize(s.entryOf, len(pieces)), reuse.Resize(s.pieces, len(pieces)), s.sizes[:0], s.groups[:0]
-	for i := range pieces {
-		p := &pieces[i]
+	for i, p := range pieces {
 		window := s.windows.Add(uint64(p.Window), uint32(i)+1)
 		e := s.entries.Add(uint64(window)<<33|uint64(bit(p.Fragment))<<32|uint64(p.Nodes[0].Call()), uint32(len(s.sizes))+1) - 1
 		s.entryOf[i], s.sizes = e, reuse.Extend(s.sizes, int(e)+1)
@@ -187,7 +186,7 @@ func (s *entrySorter) sort(pieces []tree.Piece) [][]*tree.Piece {
 		s.groups, free = append(s.groups, free[:0:size]), free[size:]
 	}
 	for i, e := range s.entryOf {
-		s.groups[e] = append(s.groups[e], &pieces[i])
+		s.groups[e] = append(s.groups[e], pieces[i])
 	}
 	return s.groups
 }

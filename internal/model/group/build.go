@@ -161,8 +161,8 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	if b.makeBlocks(g, o); b.left < 0 {
 		return nil
 	}
-	const usualChangeBytes = 3
-	b.changes = slices.Grow(b.changes[:0], changeBytes/usualChangeBytes*boolInt(o.Shared))
+	// A change takes two bytes at least, as most of those at a top do, and others take over three.
+	b.changes = slices.Grow(b.changes[:0], min(changeBytes/2, changeBytes/3+2*len(pieces))*boolInt(o.Shared))
 	b.finishMembers(g, &o)
 	return g
 }

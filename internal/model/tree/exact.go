@@ -27,11 +27,11 @@ func appendExact(dst []byte, all []Exact) []byte {
 }
 
 // HasExact reports whether the log has the piece's real times.
-func (p *Piece) HasExact() bool { return len(p.exact) > 0 }
+func (p *Piece) HasExact() bool { return p.exact.size() > 0 }
 
 // AppendExact appends those of each of its nodes. Those of a damaged log are still in range, and in their nodes' buckets.
 func (p *Piece) AppendExact(dst []Exact) []Exact {
-	r := codec.NewReader(p.exact)
+	r := codec.NewReader(p.log.at(p.exact))
 	for i := range p.Nodes {
 		lo, hi := hist.Round(hist.FineScale).Bounds(p.Nodes[i].Bucket)
 		dst = append(dst, Exact{r.Varint() % MaxExact, min(max(int64(r.Uvarint()), lo), hi)})

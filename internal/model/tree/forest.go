@@ -2,6 +2,7 @@ package tree
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"tracefold/internal/base/codec"
@@ -17,32 +18,51 @@ import (
 type Piece struct {
 	Nodes                            []Node // in preorder, with children by start
 	Window                           int64
-	boundaries, keys, changes, exact []byte // as in the log
-	glossary                         *[]byte
+	log                              *logged
+	boundaries, keys, changes, exact part
 	Step                             uint32 // see Head
 	Fraction, Rank                   uint16 // likewise
 	Fragment, Keep, twinned, local   bool
 }
 
+// logged is what the pieces of one chunk point into. A slot may have millions of pieces, so each has only offsets.
+type logged struct {
+	bytes    []byte
+	glossary *[]byte
+}
+
+// part is a stretch of logged.bytes.
+type part struct{ from, to uint32 }
+
+func (p part) size() int { return int(p.to - p.from) }
+
+func (l *logged) at(p part) []byte { return l.bytes[p.from:p.to:p.to] }
+
+// partOf returns where a field lies that r has just read.
+func (l *logged) partOf(field []byte, r *codec.Reader) part {
+	to := len(l.bytes) - r.Len()
+	return part{uint32(to - len(field)), uint32(to)}
+}
+
 // IsSplit reports whether the piece is a fragment, or has anchors of its own.
-func (p *Piece) IsSplit() bool { return len(p.boundaries) > 0 }
+func (p *Piece) IsSplit() bool { return p.boundaries.size() > 0 }
 
 // HasChanges reports whether the piece has any shared values.
-func (p *Piece) HasChanges() bool { return len(p.changes) > 0 }
+func (p *Piece) HasChanges() bool { return p.changes.size() > 0 }
 
 // ChangeBytes is the size of its shared values in the log.
-func (p *Piece) ChangeBytes() int { return len(p.changes) }
+func (p *Piece) ChangeBytes() int { return p.changes.size() }
 
 // Changes returns those of the piece's shared values.
 func (p *Piece) Changes() shared.Logged {
-	return shared.Logged{Changes: p.changes, Glossary: *p.glossary}
+	return shared.Logged{Changes: p.log.at(p.changes), Glossary: *p.log.glossary}
 }
 
 // HasKeys reports whether the piece has keys.
-func (p *Piece) HasKeys() bool { return len(p.keys) > 0 }
+func (p *Piece) HasKeys() bool { return p.keys.size() > 0 }
 
 // PackedKeys returns the piece's keys as the log has them.
-func (p *Piece) PackedKeys() stitch.Packed { return p.keys }
+func (p *Piece) PackedKeys() stitch.Packed { return p.log.at(p.keys) }
 
 // PrefetchNodes has the CPU load the piece's first nodes, as the pieces of a group lie far apart.
 func (p *Piece) PrefetchNodes() {
@@ -54,23 +74,23 @@ func (p *Piece) PrefetchNodes() {
 
 // PrefetchLogged does the same for its keys and changes.
 func (p *Piece) PrefetchLogged() {
-	for i := 0; i < min(len(p.keys), 512); i += prefetch.LineBytes {
-		prefetch.At(p.keys, i)
+	for i := p.keys.from; i < min(p.keys.to, p.keys.from+512); i += prefetch.LineBytes {
+		prefetch.At(p.log.bytes, int(i))
 	}
-	prefetch.At(p.changes, 0)
-	prefetch.At(p.changes, len(p.changes))
+	prefetch.At(p.log.bytes, int(p.changes.from))
+	prefetch.At(p.log.bytes, int(p.changes.to))
 }
 
 // Keys sets k, and reuses its memory. It gets one for each of the Nodes.
 func (p *Piece) Keys(k *stitch.Keys) {
-	if k.ReadWhole(codec.NewReader(p.keys)); len(k.Spans) != len(p.Nodes) {
+	if k.ReadWhole(codec.NewReader(p.log.at(p.keys))); len(k.Spans) != len(p.Nodes) {
 		k.Spans = reuse.Zeroed(k.Spans, len(p.Nodes))
 	}
 }
 
 // Boundaries sets c, and reuses its memory.
 func (p *Piece) Boundaries(c *Boundaries) {
-	r := codec.NewReader(p.boundaries)
+	r := codec.NewReader(p.log.at(p.boundaries))
 	if c.Local, c.Anchors = p.local, c.Anchors[:0]; p.Fragment {
 		c.Key, c.Check = stitch.ReadKeyWith(r)
 		c.Stamp = stitch.ReadStamp(r)
@@ -90,7 +110,7 @@ func (p *Piece) Boundaries(c *Boundaries) {
 
 // Forest is the pieces of one slot, from all shards. It points into their logs.
 type Forest struct {
-	Pieces []Piece
+	Pieces []*Piece
 	// KeyBytes is the size of all their keys.
 	KeyBytes int
 	// FlatKeys has those of the spans that shards counted flat. Each element is any number of whole stitch.Keys.
@@ -109,7 +129,8 @@ type Forest struct {
 // memory is what one Forest hands to the next.
 type memory struct {
 	nodes  reuse.Slab[Node]
-	pieces []Piece
+	pages  reuse.Slab[Piece]
+	pieces []*Piece
 	turns  []turn // by operation
 	family uint32
 
@@ -123,7 +144,10 @@ var memories reuse.Pool[memory]
 // Release empties the forest but for Ops, and hands its memory to the next.
 func (f *Forest) Release() {
 	if f.memory != nil {
-		clear(f.Pieces)
+		for _, p := range f.Pieces {
+			p.log = nil // so that it keeps no chunk alive
+		}
+		f.pages.Reset()
 		f.pieces, f.turns, f.family = f.Pieces[:0], f.turns[:0], 0
 		f.nodes.Reset()
 		memories.Put(f.memory)
@@ -137,7 +161,7 @@ func (f *Forest) Hints() []shared.Hint {
 	var sample [][]shared.Change
 	var places []uint32
 	for i := 0; i < len(f.Pieces); i += 1 + len(f.Pieces)/surveyed {
-		p := &f.Pieces[i]
+		p := f.Pieces[i]
 		for len(places) < len(p.Nodes) {
 			places = append(places, uint32(len(places)))
 		}
@@ -187,31 +211,33 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, glossary *[]byte) {
 		f.Pieces = f.pieces
 	}
 	f.Pieces, f.turns = reuse.Reserve(f.Pieces, pieces), reuse.Extend(f.turns, len(f.Ops))
-	free := f.nodes.Take(len(words) / wordBytes)
-	sound := readWords(free, words, rows)
+	free, log := f.nodes.Take(len(words)/wordBytes), &logged{r.Peek(), glossary}
+	sound := uint64(r.Len()) <= math.MaxUint32 && readWords(free, words, rows)
 	for window := int64(0); sound && pieces > 0 && len(free) > 0; pieces-- {
 		flags := r.Byte()
 		window += r.Varint()
 		end := r.Uvarint()
-		p := Piece{Window: window, Step: uint32(end >> 16), Fraction: uint16(end), glossary: glossary, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
+		p := Piece{Window: window, Step: uint32(end >> 16), Fraction: uint16(end), log: log, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
 		if flags&headBoundaries != 0 {
-			p.boundaries = r.Bytes()
+			p.boundaries = log.partOf(r.Bytes(), r)
 		}
 		if flags&headKeys != 0 {
-			p.keys = r.Take(int(r.Uint32()))
-			f.KeyBytes += len(p.keys)
+			p.keys = log.partOf(r.Take(int(r.Uint32())), r)
+			f.KeyBytes += p.keys.size()
 		}
 		if flags&headChanges != 0 {
-			p.changes = r.Bytes()
+			p.changes = log.partOf(r.Bytes(), r)
 		}
 		if flags&headExact != 0 {
-			p.Rank, p.exact = uint16(r.Uvarint()), r.Bytes()
+			p.Rank, p.exact = uint16(r.Uvarint()), log.partOf(r.Bytes(), r)
 		}
 		if p.Nodes = f.link(r, free); p.Nodes == nil {
 			break
 		}
 		f.describe(p.Nodes)
-		f.Pieces, free = append(f.Pieces, p), free[len(p.Nodes):]
+		kept := &f.pages.Take(1)[0]
+		*kept = p
+		f.Pieces, free = append(f.Pieces, kept), free[len(p.Nodes):]
 	}
 	if !sound || pieces > 0 || len(free) > 0 {
 		r.Fail("a bad span in a log")
