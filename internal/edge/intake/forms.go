@@ -86,7 +86,6 @@ func jfrParts(whole record.Profile, c stacks.Compacted, u upload, meta stacks.Me
 	var end int64
 	if chunks := topprof.CountChunks(u.data); chunks == 1 || chunks > MaxPushedProfiles/10 {
 		parts, aliases = append(parts, whole), append(aliases, []stacks.Alias{chunkAlias(u.data, c.End)})
-		parts[0].AsSent = c.BodyAsSent()
 	} else if err := topprof.JFRChunks(u.data, u.jfrLabels, meta.Period, func(chunk, pprof []byte) error {
 		if size += len(chunk); pprof == nil {
 			return nil
@@ -96,7 +95,7 @@ func jfrParts(whole record.Profile, c stacks.Compacted, u upload, meta stacks.Me
 			return err
 		}
 		own, part := chunkAlias(chunk, c.End), whole
-		part.Identity, part.Former, part.End, part.Body, part.AsSent, part.Sent = own.Identity, nil, c.End, c.Body, c.BodyAsSent(), len(chunk)
+		part.Identity, part.Former, part.End, part.Body, part.AsSent, part.Sent = own.Identity, nil, c.End, c.Body, c.AsSent, len(chunk)
 		content, end = content.Plus(stacks.ContentOf(c.Body)), max(end, c.End)
 		dumps = append(dumps, formerAlias(xxh3.HashSeed(u.data[:size], u.scopes[0]), end, content))
 		parts, aliases = append(parts, part), append(aliases, []stacks.Alias{own})

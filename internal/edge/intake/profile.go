@@ -115,6 +115,7 @@ func (g *gathered) add(u upload) error {
 		u.isJFR, u.compact = true, jfrCompactor(u.jfrLabels)
 	}
 	u.meta.Spent, g.spent.Stopped = &g.spent, g.turn.abandoned
+	u.meta.WantsAsSent = func(int64) bool { return true }
 	meta := u.meta.Without(g.dropKeys)
 	meta.TotalsOnly = g.slim
 	c, err := u.compact(data, meta)
@@ -166,13 +167,13 @@ func (g *gathered) addFormer(p *record.Profile, c stacks.Compacted, u upload) {
 	}
 	if c.HasOperations && time.Since(time.Unix(0, p.End)) > freshProfile && !u.isJFR {
 		if was, err := formerly(); err == nil {
-			p.WithoutOperations = was.BodyAsSent()
+			p.WithoutOperations = was.AsSent
 		}
 	}
 	if !u.meta.StoresAlike(u.formerLabels) {
 		u.meta.Labels = u.formerLabels
 		if was, err := formerly(); err == nil {
-			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.BodyAsSent()}
+			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.AsSent}
 		}
 	}
 	if sent := span.Shorten(u.sentService, span.MaxKeyBytes); sent != "" && sent != cmp.Or(p.Was, p).Service {

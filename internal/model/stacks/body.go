@@ -6,11 +6,10 @@ import (
 	"tracefold/internal/base/codec"
 )
 
-// A body that has only totals, has lost credentials or has aliases is of version 4, which states its Content.
-// Any other stays as it was, since the digests of requests cover it.
+// A body states its Content from version 4 on. Version 3 is still made for the digests that release 0ab53f81 gave requests.
 var (
-	bodyFormat  = codec.Format{Name: "profile record", Magic: "TFpr", Version: 4, Oldest: 1}
-	wholeFormat = codec.Format{Name: bodyFormat.Name, Magic: bodyFormat.Magic, Version: 3}
+	bodyFormat     = codec.Format{Name: "profile record", Magic: "TFpr", Version: 4, Oldest: 1}
+	releasedFormat = codec.Format{Name: bodyFormat.Name, Magic: bodyFormat.Magic, Version: 3}
 )
 
 // bodyHead is what a Compacted's Body has before its entries. Versions up to 3 have only the service.
@@ -44,7 +43,7 @@ func (h bodyHead) join(entries []byte) []byte {
 	return bodyFormat.Join(codec.AppendBytes(head, h.aliases), entries)
 }
 
-// withContent returns a body of version 3 as one of version 4.
+// withContent returns a body with another Content.
 func withContent(body []byte, c Content) ([]byte, error) {
 	h, entries, err := openBody(body)
 	h.content = c.sum

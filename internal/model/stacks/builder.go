@@ -31,6 +31,7 @@ type builder struct {
 	rank, a, b, c        []uint32
 	plain, packed, spare []byte
 	hashes               []uint64
+	bare                 []string
 }
 
 type link struct{ parent, fn uint32 }
@@ -71,8 +72,9 @@ func (b *builder) release() {
 		return
 	}
 	clear(b.names)
+	clear(b.bare)
 	b.names, b.countedAs, b.folded, b.text, b.raw, b.unmerged = b.names[:0], b.countedAs[:0], b.folded[:0], nil, false, false
-	b.isPruned = false
+	b.isPruned, b.bare = false, b.bare[:0]
 	builders.Put(b)
 }
 

@@ -61,6 +61,8 @@ type Meta struct {
 	Spent *Spent
 	// TotalsOnly leaves the stacks out of the Body. Its Fingerprint stays the same.
 	TotalsOnly bool
+	// WantsAsSent, if set, says whether to make Compacted.AsSent, given Compacted.End.
+	WantsAsSent func(end int64) bool
 
 	dropOperations bool
 }
@@ -92,7 +94,7 @@ func (m Meta) period() uint64 {
 // Compacted is a profile reduced to what the model needs.
 type Compacted struct {
 	Body []byte // for Table.Add; equal input gives equal bytes
-	// AsSent is the Body that it would have with all its stacks and credentials, or nil if it lacks none. It must never be stored.
+	// AsSent is the Body that release 0ab53f81 made, with all its stacks and credentials, if Meta.WantsAsSent. It must never be stored.
 	AsSent  []byte
 	Service string
 	End     int64 // in Unix nanoseconds, by the profile's own fields; 0 if it has no time
@@ -108,28 +110,22 @@ type Columns struct {
 	Count, Time int
 }
 
-// BodyAsSent returns what the digest of a request covers.
-func (c Compacted) BodyAsSent() []byte {
-	if c.AsSent != nil {
-		return c.AsSent
-	}
-	return c.Body
-}
-
 // record writes Compacteds, and reuses its memory.
 type record struct {
 	service, version string
-	body, draft      []byte
+	end              int64
+	content          uint64
 	totalsOnly       bool
-	// If it is, these are the Content and the entries of the whole profile.
-	content uint64
-	whole   []byte
+	wantsAsSent      bool
+	body, asSent     []byte // their entries
+	draft            []byte
 }
 
-func (r *record) begin(meta Meta) {
+func (r *record) begin(meta Meta, end int64) {
 	r.service = span.Shorten(meta.service(), span.MaxKeyBytes)
 	r.version = span.Shorten(meta.version(), span.MaxDimensionBytes)
-	r.body, r.totalsOnly, r.content, r.whole = r.body[:0], meta.TotalsOnly, 0, r.whole[:0]
+	r.end, r.content, r.body, r.asSent = end, 0, r.body[:0], r.asSent[:0]
+	r.totalsOnly, r.wantsAsSent = meta.TotalsOnly, meta.WantsAsSent != nil && meta.WantsAsSent(end)
 }
 
 // add adds the builder's stacks as one profile of a type, or a part of one.
@@ -138,25 +134,30 @@ func (r *record) add(typ string, part Part, b *builder) {
 		b.profiles = 0
 	}
 	key := Key{Type: typ, Part: part, Version: r.version}
-	if r.draft, _ = b.appendDraft(r.draft[:0]); r.totalsOnly {
-		r.whole = appendEntry(r.whole, key, b.nanos, r.draft)
-		if b.mayNeedPruning() { // the content is that of what is left
-			r.content += sumOf(key, r.draft)
-		} else {
-			r.content += b.sum(key, b.bareNames())
-		}
+	if !r.totalsOnly || r.wantsAsSent || b.mayNeedPruning() {
+		r.draft, _ = b.appendDraft(r.draft[:0])
+	}
+	if b.mayNeedPruning() { // the content is that of what is left
+		r.content += sumOf(key, r.draft)
+	} else {
+		r.content += b.sum(key, b.bareNames())
+	}
+	if r.wantsAsSent {
+		r.asSent = appendEntry(r.asSent, key, b.nanos, r.draft)
+	}
+	if r.totalsOnly {
 		r.draft, _ = appendDraftOf(r.draft[:0], stackless(b.profiles, total{b.nanos, b.samples}))
 	}
+	markNames(r.draft, namesBlanked)
 	r.body = appendEntry(r.body, key, b.nanos, r.draft)
 }
 
-func (r *record) finish(end int64) Compacted {
-	r.draft = codec.AppendBytes(r.draft[:0], r.service)
-	if r.totalsOnly {
-		body := bodyHead{service: []byte(r.service), content: r.content, totalsOnly: true}.join(r.body)
-		return Compacted{Body: body, AsSent: wholeFormat.Join(r.draft, r.whole), Service: r.service, End: end}
+func (r *record) finish() Compacted {
+	c := Compacted{Service: r.service, End: r.end}
+	if c.Body = (bodyHead{service: []byte(r.service), content: r.content, totalsOnly: r.totalsOnly}).join(r.body); r.wantsAsSent {
+		c.AsSent = releasedFormat.Join(codec.AppendBytes(nil, r.service), r.asSent)
 	}
-	return Compacted{Body: wholeFormat.Join(r.draft, r.body), Service: r.service, End: end}
+	return c
 }
 
 // product is a times b, or more than MaxTime if that is.

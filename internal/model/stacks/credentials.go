@@ -1,9 +1,11 @@
 package stacks
 
 import (
+	"errors"
 	"regexp"
 	"strings"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span/redact"
 )
 
@@ -40,32 +42,66 @@ func isPieceOfText(frame string) bool {
 	return strings.HasPrefix(frame, " ") || strings.HasSuffix(frame, `"`) || strings.Contains(frame, " --") || strings.IndexByte(frame, '=') > 0 && setting.MatchString(frame)
 }
 
-// blanker blanks the texts of one profile, unless they are to stay as they were sent.
-type blanker struct{ asSent, blanked bool }
-
-func (b *blanker) blank(text string) string {
-	if b.asSent {
-		return text
-	}
-	clean := withoutCredentials(text)
-	b.blanked = b.blanked || clean != text
-	return clean
+// blanker blanks the texts of one profile. Nearly no profile has a credential, so the first reading leaves
+// them as they were sent, and only finds out whether any has one, which can be done for many texts at once.
+type blanker struct {
+	mode  blanking
+	texts redact.Texts // that have not been looked at yet
+	found bool
 }
 
-// compactBlanked reads a profile without its credentials. One that had any must keep the Fingerprint that earlier releases
-// gave it, or its resend would count twice. So it is read again as it was sent, and its body gets the Content of that.
-func compactBlanked(read func([]byte, Meta, *blanker) (Compacted, error), data []byte, meta Meta) (Compacted, error) {
-	b := blanker{asSent: meta.TotalsOnly} // whose Body has no names
-	c, err := read(data, meta, &b)
-	if err != nil || !b.blanked {
-		return c, err
+type blanking int
+
+const (
+	onlyLook blanking = iota
+	leaveAlone
+	blankAll
+)
+
+var blankers reuse.Pool[blanker]
+
+func (b *blanker) blank(text string) string {
+	const batch = 8 << 10 // bytes, which stay in the nearest cache
+	switch {
+	case b.mode == blankAll:
+		return withoutCredentials(text)
+	case b.mode == leaveAlone || b.found:
+	case len(text) > batch || strings.HasPrefix(text, processFrame): // of which only a part is searched
+		b.found = hasCredential(text)
+	default:
+		if b.texts.Add(text); b.texts.Bytes() > batch {
+			b.look()
+		}
 	}
-	meta.Spent = nil // the same work has just been within the limits
-	asSent, err := read(data, meta, &blanker{asSent: true})
+	return text
+}
+
+func (b *blanker) look() bool {
+	b.found = b.found || b.texts.Any(hasCredential)
+	b.texts.Reset()
+	return b.found
+}
+
+func hasCredential(text string) bool { return withoutCredentials(text) != text }
+
+// compactBlanked reads a profile without its credentials. One that had any must keep the Fingerprint that earlier releases
+// gave it, or its resend would count twice. So its body gets the Content of the profile as it was sent.
+func compactBlanked(read func([]byte, Meta, *blanker) (Compacted, error), data []byte, meta Meta) (Compacted, error) {
+	b := blankers.Get()
+	defer blankers.Put(b)
+	if b.mode, b.found = onlyLook, false; meta.TotalsOnly { // whose Body has no names
+		b.mode = leaveAlone
+	}
+	asSent, err := read(data, meta, b)
+	if !b.look() || err != nil && !errors.Is(err, ErrUnknownTypes) { // which names them
+		return asSent, err
+	}
+	b.mode, meta.Spent, meta.WantsAsSent = blankAll, nil, nil // the same work has just been within the limits
+	c, err := read(data, meta, b)
 	if err != nil {
 		return Compacted{}, err
 	}
-	c.AsSent = asSent.Body
+	c.AsSent = asSent.AsSent
 	c.Body, err = withContent(c.Body, ContentOf(asSent.Body))
 	return c, err
 }

@@ -1,7 +1,6 @@
 package stacks
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -18,6 +17,8 @@ var framesWithSecrets = []string{
 	`[OkHttp https://ci:` + secret + `@git.test/... tid=7]`,
 	`run (https://cdn.test/app.js?token=` + secret + `)`,
 }
+
+var alsoAsSent = Meta{WantsAsSent: func(int64) bool { return true }}
 
 // storedText returns all that a body holds, before anything is blanked as it is read.
 func storedText(body []byte) string {
@@ -41,11 +42,11 @@ func TestNoFrameKeepsACredential(t *testing.T) {
 	inMapping.Location[0].Line, inMapping.Mapping[0] = nil, &profile.Mapping{ID: 1, File: "/tmp/lib.so?token=" + secret}
 	inMapping.Location[0].Mapping = inMapping.Mapping[0]
 	all := map[string]Compacted{
-		"a file": must(Compact(marshal(inFile), Meta{})), "a mapping": must(Compact(marshal(inMapping), Meta{})),
-		"a command line with semicolons": must(ParseFolded([]byte(`process 1:"sh";process 2:"app --db Server=db;Pwd=`+secret+`;User=a; curl -u a:`+secret+`";main (a.py) 3`), Meta{})),
+		"a file": must(Compact(marshal(inFile), alsoAsSent)), "a mapping": must(Compact(marshal(inMapping), alsoAsSent)),
+		"a command line with semicolons": must(ParseFolded([]byte(`process 1:"sh";process 2:"app --db Server=db;Pwd=`+secret+`;User=a; curl -u a:`+secret+`";main (a.py) 3`), alsoAsSent)),
 	}
 	for _, frame := range framesWithSecrets {
-		all["pprof "+frame], all["folded "+frame] = must(Compact(oneLeafEach(frame), Meta{})), must(ParseFolded([]byte(frame+";main 3"), Meta{}))
+		all["pprof "+frame], all["folded "+frame] = must(Compact(oneLeafEach(frame), alsoAsSent)), must(ParseFolded([]byte(frame+";main 3"), alsoAsSent))
 	}
 	for name, c := range all {
 		if stored := storedText(c.Body); strings.Contains(stored, secret) || !strings.Contains(stored, "REDACTED") || !strings.Contains(storedText(c.AsSent), secret) {
@@ -100,7 +101,7 @@ func TestTheNamesOfCodeAreNotTakenForCredentials(t *testing.T) {
 		for _, pattern := range runtimes {
 			raw, _ := realProfiles(t, pattern)
 			for _, pprof := range raw {
-				if c := must(Compact(pprof, Meta{})); !bytes.Equal(c.Body, c.BodyAsSent()) {
+				if c := must(Compact(pprof, alsoAsSent)); storedText(c.Body) != storedText(c.AsSent) {
 					t.Errorf("%s has a name that was blanked", pattern)
 				}
 			}

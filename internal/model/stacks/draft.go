@@ -19,6 +19,24 @@ const (
 	hasName   = 8 // that an earlier node has too
 )
 
+// nameState says what has been done to a draft's names, so that whoever adds it does only the rest.
+type nameState uint8
+
+const (
+	namesRaw     nameState = 1 << iota // they are not normalized
+	namesBlanked                       // they have no credentials
+	namesCounted                       // each is what CountedAs returns
+)
+
+// markNames adds to the nameState of a draft.
+func markNames(draft []byte, state nameState) {
+	r := codec.NewReader(draft)
+	for range 6 {
+		r.Uvarint()
+	}
+	draft[len(draft)-r.Len()] |= byte(state)
+}
+
 // referenceBytes is the width of a node's or name's number, in a draft of so many nodes.
 func referenceBytes(nodes int) uint32 { return 2 + uint32(min(nodes>>16, 1)) }
 
@@ -46,11 +64,13 @@ func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
 		}
 	}
 	unit = max(unit, 1)
-	var raw uint64
+	var state nameState
 	if b.raw {
-		raw = 1
+		state = namesRaw
+	} else if len(b.countedAs) == len(b.names) && len(b.names) > 0 {
+		state = namesCounted
 	}
-	for _, v := range [...]uint64{b.profiles, b.samples, b.nanos, b.slack, uint64(unit), uint64(len(b.vertices)), raw, uint64(len(used))} {
+	for _, v := range [...]uint64{b.profiles, b.samples, b.nanos, b.slack, uint64(unit), uint64(len(b.vertices)), uint64(state), uint64(len(used))} {
 		dst = binary.AppendUvarint(dst, v)
 	}
 	text := b.plain[:0]
@@ -131,12 +151,12 @@ func appendDraftOf(dst []byte, s *Series) (_ []byte, nodes int) {
 type draftHead struct {
 	profiles, samples, nanos, slack, unit uint64
 	nodes, names                          int
-	raw                                   bool
+	state                                 nameState
 }
 
 func readDraftHead(r *codec.Reader) draftHead {
 	h := draftHead{profiles: r.Uvarint(), samples: r.Uvarint(), nanos: r.Uvarint(), slack: r.Uvarint(), unit: r.Uvarint()}
-	h.nodes, h.raw, h.names = int(min(r.Uvarint(), MaxStacks)), r.Byte() != 0, r.Count()
+	h.nodes, h.state, h.names = int(min(r.Uvarint(), MaxStacks)), nameState(r.Byte()), r.Count()
 	return h
 }
 
@@ -178,7 +198,7 @@ func (b *builder) addDraft(draft []byte) error {
 	if b.plain = text; len(text) != int(ends[h.names]) || len(folded) > h.names || h.nodes == 0 {
 		return errBadDraft
 	}
-	numbers := b.addNames(unsafe.String(unsafe.SliceData(text), len(text)), ends, h.raw)
+	numbers := b.addNames(unsafe.String(unsafe.SliceData(text), len(text)), ends, h.state)
 	b.addFolded(folded, numbers)
 	if !b.addNodes(flags, references, h.nodes, numbers) || b.addTimes(flags, r, h.unit) != h.nanos || r.Len() > 0 {
 		return errBadDraft
@@ -189,9 +209,9 @@ func (b *builder) addDraft(draft []byte) error {
 var errBadDraft = fmt.Errorf("%w: a profile's call tree", codec.ErrCorrupt)
 
 // addNames returns the builder's numbers for a draft's names. A name is rewritten only the first time that it comes.
-func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
+func (b *builder) addNames(text string, ends []uint32, state nameState) []uint32 {
 	if b.unmerged {
-		return b.addBareNames(text, ends, raw)
+		return b.addBareNames(text, ends, state&namesRaw != 0)
 	}
 	b.rank = reuse.Resize(b.rank, len(ends)-1)
 	numbers, first := b.rank, len(b.names)
@@ -205,11 +225,7 @@ func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
 	for fn := len(b.countedAs); fn < len(b.names); fn++ {
 		counted := uint32(fn)
 		if first <= fn && fn < end {
-			name := b.names[fn]
-			if raw {
-				name = Normalize(name)
-			}
-			if name = invariant(name); name != b.names[fn] {
+			if name := state.counted(b.names[fn]); name != b.names[fn] {
 				counted = b.name(name)
 			}
 		}

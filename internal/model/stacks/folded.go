@@ -68,9 +68,9 @@ func readFolded(folded []byte, meta Meta, blanker *blanker) (Compacted, error) {
 		}
 	}
 	var rec record
-	rec.begin(meta)
+	rec.begin(meta, 0)
 	rec.add(typeNames[typ], Both, b)
-	return rec.finish(0), nil
+	return rec.finish(), nil
 }
 
 // blankCommandLines blanks the frames of processes at the root of a stack. A semicolon in a command line parts it into

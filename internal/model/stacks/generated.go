@@ -64,25 +64,42 @@ var inNumbers = []variant{
 }
 
 // CountedAs returns the symbol under which a function is counted and shown, given the one that was sent.
-func CountedAs(symbol string) string { return invariant(Normalize(symbol)) }
+func CountedAs(symbol string) string { return namesRaw.counted(symbol) }
 
 // invariant returns a normalized symbol without the parts that differ from process to process, and without credentials.
-func invariant(symbol string) string {
+func invariant(symbol string) string { return nameState(0).counted(symbol) }
+
+// counted is CountedAs for a symbol in some state.
+func (state nameState) counted(symbol string) string {
+	if state&namesCounted != 0 || state&namesBlanked != 0 && isPlain(symbol) {
+		return symbol
+	}
+	if state&namesRaw != 0 {
+		symbol = Normalize(symbol)
+	}
 	if isOperation(symbol) {
 		return symbol
 	}
 	if name, ok := strings.CutPrefix(symbol, overlapMark); ok {
-		return overlapMark + invariantText(name)
+		return overlapMark + state.invariantText(name)
 	}
 	s := sourceOf(symbol)
-	if same := (source{invariantText(s.name), invariantText(s.file), s.depth}); same != s {
+	if same := (source{state.invariantText(s.name), state.invariantText(s.file), s.depth}); same != s {
 		return same.symbol()
 	}
 	return symbol
 }
 
-func invariantText(text string) string {
-	text = withoutCredentials(text)
+// isPlain reports whether a symbol has nothing that Normalize or a variant could change.
+func isPlain(symbol string) bool {
+	ascii, digits := scan(symbol)
+	return ascii && !digits && len(symbol) <= maxName && strings.IndexByte(symbol, '$') < 0
+}
+
+func (state nameState) invariantText(text string) string {
+	if state&namesBlanked == 0 {
+		text = withoutCredentials(text)
+	}
 	apply := func(variants []variant) {
 		for _, v := range variants {
 			if strings.Contains(text, v.hint) {

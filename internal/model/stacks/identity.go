@@ -72,11 +72,11 @@ func sumOf(key Key, draft []byte) uint64 {
 
 // bareNames returns the builder's names as addBareNames would read them from its draft.
 func (b *builder) bareNames() []string {
-	names := make([]string, len(b.names))
+	b.bare = reuse.Resize(b.bare, len(b.names))
 	for i, name := range b.names {
-		names[i] = bareName(name, b.raw)
+		b.bare[i] = bareName(name, b.raw)
 	}
-	return names
+	return b.bare
 }
 
 func bareName(name string, raw bool) string {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"tracefold/internal/base/reuse"
 )
 
 // Namesakes are functions of one name in different files. pprof gives them one total, to which a stack adds once.
@@ -17,18 +19,23 @@ func isOverlap(symbol string) bool { return strings.HasPrefix(symbol, overlapMar
 
 // namesakeSets returns the functions of each name that has several.
 func (t *tree) namesakeSets() map[string][]uint32 {
-	sets := map[string][]uint32{}
+	b := newBuilder()
+	defer b.release()
+	b.byName.Grow(len(t.names))
+	b.rank, b.a = reuse.Resize(b.rank, len(t.names)), reuse.Zeroed(b.a, len(t.names))
+	names, uses := b.rank, b.a // few names have several functions, and a map of all would take several times as long
 	for fn, symbol := range t.names {
-		if name, _, ok := strings.Cut(symbol, fileMark); ok && name != "" {
-			sets[name] = append(sets[name], uint32(fn))
+		names[fn] = b.name(nameOf(symbol))
+		uses[names[fn]]++
+	}
+	sets := map[string][]uint32{}
+	for _, withFile := range [...]bool{true, false} {
+		for fn, symbol := range t.names {
+			if name := b.names[names[fn]]; uses[names[fn]] > 1 && name != "" && (len(name) < len(symbol)) == withFile && (withFile || sets[name] != nil) {
+				sets[name] = append(sets[name], uint32(fn))
+			}
 		}
 	}
-	for fn := 0; fn < len(t.names) && len(sets) > 0; fn++ {
-		if set, ok := sets[t.names[fn]]; ok { // one without a file
-			sets[t.names[fn]] = append(set, uint32(fn))
-		}
-	}
-	maps.DeleteFunc(sets, func(_ string, set []uint32) bool { return len(set) < 2 })
 	return sets
 }
 
@@ -47,7 +54,7 @@ func (w *weighed) addOverlaps(out *tree, minNode uint64) {
 		bySymbol[overlapMark+name] = new(overlap)
 	}
 	for fn, symbol := range w.names {
-		if name := sourceOf(symbol).name; sets[name] != nil {
+		if name := nameOf(symbol); sets[name] != nil {
 			byFunction[fn] = bySymbol[overlapMark+name]
 		}
 	}

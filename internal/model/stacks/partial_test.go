@@ -79,9 +79,9 @@ func TestAProfilePastTheLimitsIsNormalizedBeforeItIsPruned(t *testing.T) {
 		must(0, b.addStack(frames, 1, 1e7))
 	}
 	var rec record
-	rec.begin(Meta{})
+	rec.begin(Meta{}, 0)
 	rec.add(CPU, Both, b)
-	block := tableOf(t, 1<<30, rec.finish(0).Body).Encode("s", 0, heavy)
+	block := tableOf(t, 1<<30, rec.finish().Body).Encode("s", 0, heavy)
 	if got := served(block); got.self["$Proxy_"] != (maxNames+10)*1e7 || block.Report != (Report{}) {
 		t.Errorf("the proxies have %d of %d ns; %+v", got.self["$Proxy_"], got.nanos, block.Report)
 	}

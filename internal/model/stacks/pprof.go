@@ -28,7 +28,11 @@ func readPprof(pprof []byte, meta Meta, b *blanker) (Compacted, error) {
 	defer p.release()
 	p.split()
 	c := p.columns(meta)
-	p.record.begin(meta)
+	var end int64
+	if start := int64(p.numbers[fieldTime]); start > 0 {
+		end = max(start+max(int64(p.numbers[fieldDuration]), 0), start)
+	}
+	p.record.begin(meta, end)
 	p.readPatterns()
 	p.readFunctions()
 	p.readLocations()
@@ -42,11 +46,7 @@ func readPprof(pprof []byte, meta Meta, b *blanker) (Compacted, error) {
 	if p.err != nil {
 		return Compacted{}, p.err
 	}
-	var end int64
-	if start := int64(p.numbers[fieldTime]); start > 0 {
-		end = max(start+max(int64(p.numbers[fieldDuration]), 0), start)
-	}
-	compacted := p.record.finish(end)
+	compacted := p.record.finish()
 	compacted.HasOperations, compacted.Columns = len(p.operationNames) > 0, read
 	return compacted, nil
 }
@@ -234,7 +234,7 @@ func (p *parser) readFunctions() {
 		if s.name == "" {
 			s.name = p.shortText(fields[3])
 		}
-		if fields[4] < uint64(len(p.tables[fieldString])) && (s.needsFile() || s.name != "" && isScript(p.text(fields[4]))) {
+		if fields[4] < uint64(len(p.tables[fieldString])) && s.name != "" && (isScript(p.text(fields[4])) || s.needsFile()) {
 			s.file = p.shortText(fields[4])
 		}
 		if IsAnonymous(s.name) {

@@ -14,7 +14,11 @@ func requireSameButForStacks(t *testing.T, name string, compact func([]byte, Met
 		must(ServiceOf(totals.Body)) != "shop" || !HasVersion(totals.Body) || len(totals.Body) > 200 || !HasOnlyTotals(totals.Body) || HasOnlyTotals(whole.Body) {
 		t.Errorf("%s: the body of its totals differs, or has %d bytes", name, len(totals.Body))
 	}
-	if !bytes.Equal(totals.BodyAsSent(), whole.BodyAsSent()) { // L1204
+	asSent := must(compact(data, Meta{Labels: labels, WantsAsSent: alsoAsSent.WantsAsSent})).AsSent
+	if Fingerprint(1, 2, asSent) != Fingerprint(1, 2, whole.Body) {
+		t.Errorf("%s: its body states another content than its stacks have", name)
+	}
+	if !bytes.Equal(must(compact(data, Meta{Labels: labels, TotalsOnly: true, WantsAsSent: alsoAsSent.WantsAsSent})).AsSent, asSent) { // L1204
 		t.Errorf("%s: its request would have another digest", name)
 	}
 	var nanos [2]uint64
