@@ -19,7 +19,7 @@ import (
 // executable either way. In release 0ab53f81 it went by the name that was stored, so around that upgrade it has two possible partitions.
 
 func isOfExecutable(p record.Profile) bool {
-	return p.Route != 0 && p.Unblanked == 0 && p.Was == nil && strings.HasPrefix(p.Service, stacks.UnknownService)
+	return p.Route != 0 && p.Unblanked == 0 && strings.HasPrefix(p.Service, stacks.UnknownService)
 }
 
 // routeExecutables sends such a profile to the partition that has counted it. It fails while that cannot be known.

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/google/pprof/profile"
 	"tracefold/internal/span"
+
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
 	"tracefold/internal/span/redact/former"
 )
@@ -71,9 +74,21 @@ func TestAResentProfileGoesToTheShardThatHasItsFormerFingerprint(t *testing.T) {
 }
 
 func TestAResentProfileHasTheDigestThatItHadUnderItsFormerService(t *testing.T) {
-	resend, old := pushedAs(t, "token:refresh_v2"), pushedAs(t, "token:REDACTED")
-	want, _ := record.ProfileBatch(record.Profile{Service: old.Service, Identity: old.Former[0], End: old.End, Body: old.Body}).Digest()
-	if got := record.ProfileBatch(resend).Digests(); !slices.Contains(got, want) {
+	sink, pprof := newMemorySink(), must(profile.ParseData(cpuProfile(1e9)))
+	pprof.TimeNanos = 17e17
+	var body bytes.Buffer
+	must(0, pprof.WriteUncompressed(&body))
+	var got []record.Digest
+	e := start(t, Config{}, appendHook{sink, func(b *record.Batch) { got = b.Digests() }})
+	for _, service := range []string{"token:REDACTED", "token:refresh_v2"} {
+		e.post(pushPath, typeConnect, pushRequest(service, sample("1", body.Bytes())))
+	}
+	_, profiles := sink.drain()
+	old := profiles[0]
+	stored := must(stacks.Compact(body.Bytes(), stacks.Meta{Labels: map[string]string{"service_name": old.Service}, WantsAsSent: func(int64) bool { return true }})).AsSent
+	var want record.Digest
+	want.AddFormerProfile(record.Profile{Service: old.Service, Identity: old.Former[0], End: old.End, Body: stored})
+	if !slices.Contains(got, want) {
 		t.Errorf("its digests are %v, and c298602d stored %v", got, want)
 	}
 }

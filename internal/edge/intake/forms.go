@@ -48,7 +48,7 @@ func otlpParts(whole record.Profile, c stacks.Compacted, sent *topprof.Profile) 
 				alias(stacks.Left, has, time.Stacks), alias(stacks.Sought, lacks, time.Stacks))
 		}
 		part := whole
-		part.Identity, part.AsSent, part.Sent = identity, []byte{}, whole.Sent/len(c.Columns) // the request's digest needs no more than the identity
+		part.Identity, part.Sent = identity, whole.Sent/len(c.Columns)
 		if part.Body, err = stacks.OneType(whole.Body, read.Type, aliases); err != nil {
 			return nil, err
 		}
@@ -75,6 +75,7 @@ func jfrParts(whole record.Profile, c stacks.Compacted, u upload, meta stacks.Me
 		return []record.Profile{whole}, nil
 	}
 	sender := xxh3.HashSeed(u.id, u.sender)
+	meta.WantsAsSent = nil
 	chunkAlias := func(chunk []byte, end int64) stacks.Alias {
 		hash := xxh3.HashSeed(chunk, sender)
 		return stacks.Alias{End: end, Identity: hash, Fingerprint: hash, Use: stacks.Sought | stacks.Left}
@@ -95,7 +96,7 @@ func jfrParts(whole record.Profile, c stacks.Compacted, u upload, meta stacks.Me
 			return err
 		}
 		own, part := chunkAlias(chunk, c.End), whole
-		part.Identity, part.Former, part.End, part.Body, part.AsSent, part.Sent = own.Identity, nil, c.End, c.Body, c.AsSent, len(chunk)
+		part.Identity, part.Former, part.End, part.Body, part.Sent = own.Identity, nil, c.End, c.Body, len(chunk)
 		content, end = content.Plus(stacks.ContentOf(c.Body)), max(end, c.End)
 		dumps = append(dumps, formerAlias(xxh3.HashSeed(u.data[:size], u.scopes[0]), end, content))
 		parts, aliases = append(parts, part), append(aliases, []stacks.Alias{own})

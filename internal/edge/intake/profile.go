@@ -3,14 +3,11 @@ package intake
 import (
 	"cmp"
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/edge/intake/topprof"
 	"tracefold/internal/model/stacks"
-	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
 
@@ -20,10 +17,6 @@ const (
 	MaxPushedProfiles = 10_000           // in one request
 	MaxLabels         = 256
 )
-
-// freshProfile is the age up to which a profile is not read a second time, for the digest that 1672ed94 gave it.
-// A region knows so early a resend by its fingerprint, which is the same in both releases.
-const freshProfile = time.Minute
 
 var errNoTime = malformed.errorf("the profile has no time, so a resend could not be told from the next profile: " +
 	"give /ingest the parameter until, as a Unix time, or give the pprof a time or the push an ID")
@@ -38,9 +31,8 @@ type gathered struct {
 	uploads  int // that those came from
 	size     int // decompressed
 	spent    stacks.Spent
-	// former is the request's digest in release 0ab53f81, which differs if parted is set.
-	former record.Digest
-	parted bool
+	former   record.FormerDigests
+	anyFresh bool // so that former is not whole, and not needed
 }
 
 // batch returns what there is to store. Collectors put many senders' profiles into one request, and never send
@@ -51,8 +43,8 @@ func (g *gathered) batch() (*record.Batch, error) {
 	}
 	ignoredProfiles.Add(float64(g.passed.profiles))
 	b := record.ProfileBatch(g.profiles...)
-	if g.parted {
-		b.SetFormerDigest(g.former)
+	if !g.anyFresh {
+		b.SetFormerDigests(g.former)
 	}
 	return b, nil
 }
@@ -78,6 +70,9 @@ type upload struct {
 	isJFR     bool
 	jfrLabels []byte
 }
+
+// end returns when the profile ended, given what it says itself.
+func (u *upload) end(own int64) int64 { return cmp.Or(u.until, own, u.from) }
 
 // add compacts a profile. Its identity is its push id or else its content,
 // within its scope: hosts that send equal labels for one second all count. A shard adds the rest: see stacks.Fingerprint.
@@ -115,9 +110,8 @@ func (g *gathered) add(u upload) error {
 		u.isJFR, u.compact = true, jfrCompactor(u.jfrLabels)
 	}
 	u.meta.Spent, g.spent.Stopped = &g.spent, g.turn.abandoned
-	u.meta.WantsAsSent = func(int64) bool { return true }
 	meta := u.meta.Without(g.dropKeys)
-	meta.TotalsOnly = g.slim
+	meta.TotalsOnly, meta.WantsAsSent = g.slim, func(end int64) bool { return !isFresh(u.end(end)) }
 	c, err := u.compact(data, meta)
 	switch {
 	case err != nil && g.turn.abandoned() != nil:
@@ -130,21 +124,20 @@ func (g *gathered) add(u upload) error {
 	case err != nil:
 		return unreadable(err)
 	}
-	end, whole := cmp.Or(u.until, c.End, u.from), data
+	end, whole := u.end(c.End), data
 	if len(u.id) > 0 {
 		data = u.id
 	} else if end == 0 {
 		return errNoTime
 	}
-	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body, AsSent: c.AsSent, Sent: len(whole), VersionLabels: uint8(meta.VersionLabel())}
+	p := record.Profile{Service: c.Service, Identity: xxh3.HashSeed(data, u.scopes[0]), End: end, Body: c.Body, Sent: len(whole), VersionLabels: uint8(meta.VersionLabel())}
 	for _, scope := range u.scopes[1:] {
 		p.Former = append(p.Former, xxh3.HashSeed(data, scope))
 	}
+	u.data = whole
 	g.uploads++
-	g.former.AddProfile(p)
-	if u.data = whole; u.otlp == nil {
-		g.addFormer(&p, c, u)
-	}
+	g.addFormerDigests(p, c, u)
+	setFormerRoutes(&p, u)
 	parts := []record.Profile{p}
 	if u.otlp != nil {
 		p.Route = routeOf(u.otlp.Resource)
@@ -155,30 +148,11 @@ func (g *gathered) add(u upload) error {
 	if err != nil {
 		return cmp.Or(g.turn.abandoned(), unreadable(err))
 	}
-	g.profiles, g.parted = append(g.profiles, parts...), g.parted || u.otlp != nil || u.isJFR
+	for _, p := range parts {
+		p.Fingerprint = stacks.Fingerprint(p.Identity, p.End, p.Body)
+		g.profiles = append(g.profiles, p)
+	}
 	return nil
-}
-
-// addFormer gives a profile the bodies and routes that it had in releases up to 1672ed94.
-func (g *gathered) addFormer(p *record.Profile, c stacks.Compacted, u upload) {
-	formerly := func() (stacks.Compacted, error) {
-		u.meta.Spent = nil // the same work has just been within the limits
-		return u.compact(u.data, u.meta.Without(append(slices.Clip(g.dropKeys), stacks.OperationLabel)))
-	}
-	if c.HasOperations && time.Since(time.Unix(0, p.End)) > freshProfile && !u.isJFR {
-		if was, err := formerly(); err == nil {
-			p.WithoutOperations = was.AsSent
-		}
-	}
-	if !u.meta.StoresAlike(u.formerLabels) {
-		u.meta.Labels = u.formerLabels
-		if was, err := formerly(); err == nil {
-			p.Route, p.Was = xxh3.HashString(was.Service), &record.Profile{Service: was.Service, Body: was.AsSent}
-		}
-	}
-	if sent := span.Shorten(u.sentService, span.MaxKeyBytes); sent != "" && sent != cmp.Or(p.Was, p).Service {
-		p.Unblanked = xxh3.HashString(sent)
-	}
 }
 
 // unreadable is the refusal of a profile that its reader has failed on.
@@ -196,7 +170,7 @@ func (g *gathered) takeTurns() error {
 	}
 	held := g.spent.Held()
 	for _, p := range g.profiles {
-		held += len(p.Body) + len(p.AsSent)
+		held += len(p.Body)
 	}
 	if err := g.charge(held); err != nil {
 		return err

@@ -40,10 +40,27 @@ func (h appendHook) Append(ctx context.Context, ticket *Ticket, b *record.Batch)
 }
 
 func TestAProfileWithACredentialInAFrameHasTheDigestThat0ab53f81Stored(t *testing.T) {
-	var digest record.Digest
-	e := start(t, Config{}, appendHook{newMemorySink(), func(b *record.Batch) { digest, _ = b.Digest() }})
+	var digests []record.Digest
+	e := start(t, Config{}, appendHook{newMemorySink(), func(b *record.Batch) { digests = b.Digests() }})
 	answer := e.post("/ingest?name=shop&until=1700000000", "", []byte(`process 7:"app --password Zq7vKx9Lm2Pw";main 3`))
-	if stored := (record.Digest{Fingerprint: span.Fingerprint{Hash: 0x247512dd163cde06, Check: 0x377b}, End: 17e17}); answer.code != http.StatusOK || digest != stored {
-		t.Errorf("answered %+v. Its digest is %#v, and was %#v", answer, digest, stored)
+	if stored := (record.Digest{Fingerprint: span.Fingerprint{Hash: 0x247512dd163cde06, Check: 0x377b}, End: 17e17}); answer.code != http.StatusOK || !slices.Contains(digests, stored) {
+		t.Errorf("answered %+v. Its digests are %#v, and lack %#v", answer, digests, stored)
+	}
+}
+
+// L1204.
+func TestAProfileHasOneDigestWhateverIsStoredOfIt(t *testing.T) {
+	digest := func(cfg Config, text string) (d record.Digest) {
+		e := start(t, cfg, appendHook{newMemorySink(), func(b *record.Batch) { d, _ = b.Digest() }})
+		e.post(pushPath, typeConnect, pushRequest("shop", field(1, field(1, []byte("version")), field(2, []byte("2"))), sample("id", []byte(text))))
+		return d
+	}
+	pprof := string(cpuProfile(1e9))
+	want := digest(Config{}, pprof)
+	if got := digest(Config{DropKeys: []string{"version"}, Slim: func() bool { return true }}, pprof); got != want {
+		t.Errorf("it has the digests %v and %v", want, got)
+	}
+	if digest(Config{}, string(cpuProfile(2e9))) == want {
+		t.Error("other samples with the same push id have the same digest")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"go.opentelemetry.io/collector/pdata/pprofile"
 
@@ -33,7 +34,9 @@ type profileRegion struct {
 	samples uint64
 	// asRelease has profiles stored under the keys that 0ab53f81 gave them, which TestProfilesNameWhat0ab53f81Stored pins.
 	asRelease bool
-	last      *record.Batch
+	// Of the last request.
+	first   record.Profile
+	digests []record.Digest
 }
 
 func newProfileRegion(t *testing.T) *profileRegion {
@@ -44,10 +47,7 @@ func (*profileRegion) Admit(*intake.Ticket) error { return nil }
 func (*profileRegion) Encode(*record.Batch) error { return nil }
 
 func (r *profileRegion) Append(_ context.Context, _ *intake.Ticket, b *record.Batch) error {
-	r.last = record.ProfileBatch(b.Profiles()...)
-	if all := b.Digests(); len(all) > 1 {
-		r.last.SetFormerDigest(all[1])
-	}
+	r.first, r.digests = b.Profiles()[0], b.Digests()
 	for _, p := range b.Profiles() {
 		if r.shards[p.Partition()] == nil {
 			r.shards[p.Partition()] = &newRig(r.t).a
@@ -303,9 +303,14 @@ func TestAChunkCountsOnceInRecordingsThatOverlap(t *testing.T) {
 }
 
 func TestProfilesNameWhat0ab53f81Stored(t *testing.T) {
+	chunks, _ := jfrChunks(t, 2)
+	synctest.Test(t, func(t *testing.T) { requireFormerNames(t, bytes.Join(chunks, nil)) }) // whose clock is never near the profiles' time
+}
+
+func requireFormerNames(t *testing.T, recording []byte) {
 	r := newProfileRegion(t)
 	check := func(name string, fingerprint, digest uint64) {
-		p, digests := r.last.Profiles()[0], r.last.Digests()
+		p, digests := r.first, r.digests
 		if got := formerAliases(p)[0].Fingerprint; got != fingerprint || digests[len(digests)-1].Hash != digest {
 			t.Errorf("%s: the former fingerprint is %#x, and the former digest %#x", name, got, digests[len(digests)-1].Hash)
 		}
@@ -316,7 +321,6 @@ func TestProfilesNameWhat0ab53f81Stored(t *testing.T) {
 	o.Add("", "main").TimestampsUnixNano().Append(1, 2)
 	r.export(intake.Config{}, o.Profiles)
 	check("OTLP", 0xc0b9b3c1cf69f718, 0xc5a911275f4b55c2)
-	chunks, _ := jfrChunks(t, 2)
-	r.post("/ingest?name=shop&format=jfr", bytes.Join(chunks, nil), intake.Config{})
+	r.post("/ingest?name=shop&format=jfr", recording, intake.Config{})
 	check("JFR", 0x129f8523b54cd7f1, 0xfd8a330d1a9ea4c4)
 }

@@ -71,6 +71,9 @@ func (m Meta) service() string {
 	return cmp.Or(m.Labels["service_name"], m.Labels["service.name"], UnknownService)
 }
 
+// Service returns that of a Compacted.
+func (m Meta) Service() string { return span.Shorten(m.service(), span.MaxKeyBytes) }
+
 // StoresAlike reports whether other labels give the same service and version.
 func (m Meta) StoresAlike(labels map[string]string) bool {
 	other := Meta{Labels: labels}
@@ -122,7 +125,7 @@ type record struct {
 }
 
 func (r *record) begin(meta Meta, end int64) {
-	r.service = span.Shorten(meta.service(), span.MaxKeyBytes)
+	r.service = meta.Service()
 	r.version = span.Shorten(meta.version(), span.MaxDimensionBytes)
 	r.end, r.content, r.body, r.asSent = end, 0, r.body[:0], r.asSent[:0]
 	r.totalsOnly, r.wantsAsSent = meta.TotalsOnly, meta.WantsAsSent != nil && meta.WantsAsSent(end)

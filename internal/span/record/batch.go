@@ -60,7 +60,7 @@ type Batch struct {
 	slim         bool
 	unslimmed    map[span.TraceID]bool // the traces that Slim has left as they were
 
-	formerDigests [2]Digest // what c298602d and 1672ed94 gave it, if that is another
+	formerDigests FormerDigests
 	formerPrints
 	encoded
 }
@@ -74,14 +74,9 @@ type Profile struct {
 	Former   []uint64 // the other identities that earlier releases gave it
 	Sent     int      // its bytes as it came, uncompressed. It is not stored.
 	// VersionLabels is the stacks.VersionLabels of the label that gave its version, or 0 if it has none or that is not known.
-	// It is not in Body, since the digest of a resend must stay what earlier releases made of it.
 	VersionLabels uint8
-	// AsSent is the Body with all its stacks and credentials, if it lacks any. Digests cover that one. It is not stored.
-	AsSent []byte
-	// Was has the Service and the Body that c298602d gave it, if those differ. It is not stored.
-	Was *Profile
-	// WithoutOperations is the Body that releases up to 1672ed94 gave it, if that differs and a region may look for its digest. It is not stored.
-	WithoutOperations []byte
+	// Fingerprint is the stacks.Fingerprint, which the request's digest covers. It is not stored.
+	Fingerprint uint64
 	// Route gives the partition, and 0 stands for the hash of Service. A resend must go where its former identity is.
 	Route uint64
 	// Unblanked is the Route of releases up to 732badbd, if a later one blanked the service. It is not stored.
@@ -293,9 +288,7 @@ func (b *Batch) Size() int {
 		n += len(p.request)
 	}
 	for _, p := range b.profiles {
-		if n += len(p.Body) + len(p.AsSent) + len(p.WithoutOperations); p.Was != nil {
-			n += len(p.Was.Body)
-		}
+		n += len(p.Body)
 	}
 	return n
 }

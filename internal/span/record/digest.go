@@ -67,32 +67,28 @@ func (b *Batch) digestSpans() {
 	}
 }
 
-// digestProfiles also sets the digests that they had in earlier releases. In c298602d, the identity was the last of each.
+// digestProfiles covers what makes a profile a duplicate, so neither a setting nor an overload changes the digest.
 func (b *Batch) digestProfiles(profiles []Profile) {
 	for _, p := range profiles {
-		b.digest.AddProfile(p)
-		if p.WithoutOperations != nil {
-			p.AsSent = p.WithoutOperations
+		var part [24]byte
+		for i, word := range [...]uint64{p.Fingerprint, p.Identity, uint64(p.End)} {
+			binary.LittleEndian.PutUint64(part[8*i:], word)
 		}
-		b.formerDigests[1].AddProfile(p)
-		if p.Identity = p.Identities()[len(p.Former)]; p.Was != nil {
-			p.Service, p.AsSent = p.Was.Service, p.Was.Body
-		}
-		b.formerDigests[0].AddProfile(p)
+		b.digest.add(xxh3.Hash128(part[:]), p.End)
 	}
 }
 
-// AddProfile adds one of a request's profiles.
-func (d *Digest) AddProfile(p Profile) {
-	if p.AsSent != nil {
-		p.Body = p.AsSent
-	}
+// FormerDigests has those that c298602d, 1672ed94 and 0ab53f81 gave a request, as far as they are known and differ from today's.
+type FormerDigests [3]Digest
+
+// AddFormerProfile adds one of a request's profiles as those releases did, given what one of them stored.
+func (d *Digest) AddFormerProfile(p Profile) {
 	body := xxh3.Hash128(p.Body).Bytes()
 	d.add(xxh3.Hash128(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body[:], p.Identity), uint64(p.End)), p.Service...)), p.End)
 }
 
-// SetFormerDigest gives a batch of OTLP profiles or JFR recordings the digest that it had in 0ab53f81. No earlier release took those.
-func (b *Batch) SetFormerDigest(d Digest) { b.formerDigests = [2]Digest{d} }
+// SetFormerDigests is for a batch of profiles.
+func (b *Batch) SetFormerDigests(former FormerDigests) { b.formerDigests = former }
 
 // appendItem writes d like a profile that has no body.
 func (d Digest) appendItem(dst []byte) []byte {
