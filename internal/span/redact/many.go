@@ -32,11 +32,13 @@ func (t *Texts) Any(fn func(text string) bool) bool {
 	joined := unsafe.String(unsafe.SliceData(t.joined), len(t.joined))
 	t.found = t.appendLeads(t.found[:0], joined)
 	for _, sign := range []byte(`@%\`) {
-		for at, n := 0, 0; ; at += n + 1 {
-			if n = strings.IndexByte(joined[at:], sign); n < 0 {
+		for at := 0; ; at++ {
+			n := strings.IndexByte(joined[at:], sign)
+			if n < 0 {
 				break
 			}
-			t.found = append(t.found, uint32(at+n))
+			at += n
+			t.found = append(t.found, uint32(at))
 		}
 	}
 	slices.Sort(t.found)
