@@ -106,14 +106,16 @@ func (a *answeredFile) withKey(key stitch.Key) ([]stitch.End, error) {
 	if lacks, err := a.keys.lacks(a.file, &a.filters, key); lacks || err != nil {
 		return nil, err
 	}
-	return a.between(a.byKey, uint64(key), uint64(key), func(p *linkPage) ([]stitch.End, error) {
+	return pickFrom(pagesBetween(a.byKey, uint64(key), uint64(key)), func(p *linkPage) ([]stitch.End, error) {
 		_, anchors, err := p.with(key, &a.filters, &a.spares, a.readPage)
 		return anchors, err
 	})
 }
 
 func (a *answeredFile) ofPieces(first, last uint32) ([]stitch.End, error) {
-	return a.between(a.byPiece, uint64(first), uint64(last), func(p *linkPage) ([]stitch.End, error) {
+	pages := pagesBetween(a.byPiece, uint64(first), uint64(last))
+	a.loadPages(pages)
+	return pickFrom(pages, func(p *linkPage) ([]stitch.End, error) {
 		all, err := a.anchorsOf(p)
 		return equalRun(all, func(e stitch.End) int { return cmp.Compare(e.Piece, min(max(e.Piece, first), last)) }), err
 	})
@@ -127,16 +129,20 @@ func (a *answeredFile) anchorsOf(p *linkPage) ([]stitch.End, error) {
 	return l.Anchors, nil
 }
 
-// between returns what pick takes from each page that may have a key or a piece from first to last.
-func (a *answeredFile) between(pages []answeredPage, first, last uint64, pick func(*linkPage) ([]stitch.End, error)) (found []stitch.End, _ error) {
-	for i := sort.Search(len(pages), func(i int) bool { return pages[i].last >= first }); i < len(pages); i++ {
+// pagesBetween returns the pages that may have a key or a piece from first to last.
+func pagesBetween(pages []answeredPage, first, last uint64) []answeredPage {
+	pages = pages[sort.Search(len(pages), func(i int) bool { return pages[i].last >= first }):]
+	return pages[:min(sort.Search(len(pages), func(i int) bool { return pages[i].last > last })+1, len(pages))]
+}
+
+// pickFrom returns what pick takes from each page.
+func pickFrom(pages []answeredPage, pick func(*linkPage) ([]stitch.End, error)) (found []stitch.End, _ error) {
+	for i := range pages {
 		picked, err := pick(&pages[i].linkPage)
 		if err != nil {
 			return nil, err
 		}
-		if found = append(found, picked...); pages[i].last > last {
-			break
-		}
+		found = append(found, picked...)
 	}
 	return found, nil
 }

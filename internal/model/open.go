@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -98,7 +97,7 @@ func (c *cursor) number() int {
 
 // lazy is a value that is made on first use. A failure is not kept, since reading may work the next time.
 type lazy[T any] struct {
-	mu    sync.Mutex
+	turn  turn
 	made  atomic.Bool
 	value T
 }
@@ -107,8 +106,8 @@ func (l *lazy[T]) get(build func() (T, error)) (T, error) {
 	if l.made.Load() {
 		return l.value, nil
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.turn.take()
+	defer l.turn.give()
 	if !l.made.Load() {
 		v, err := build()
 		if err != nil {

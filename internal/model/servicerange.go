@@ -130,8 +130,7 @@ func (m *Model) services(name string) iter.Seq2[*Service, error] {
 
 // Row returns the row that a path or the flat table names, and its service.
 func (m *Model) Row(number uint32) (*span.Row, *Service, error) {
-	r := sort.Search(Ranges-1, func(r int) bool { return m.shelves[r+1].firstRow > int(number) })
-	sh, err := m.serviceRange(r)
+	sh, err := m.serviceRange(m.rangeOfRow(number))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -141,6 +140,10 @@ func (m *Model) Row(number uint32) (*span.Row, *Service, error) {
 		return nil, nil, err
 	}
 	return rows[number-s.FirstRow], s, nil
+}
+
+func (m *Model) rangeOfRow(number uint32) int {
+	return sort.Search(Ranges-1, func(r int) bool { return m.shelves[r+1].firstRow > int(number) })
 }
 
 // Rows returns the service's rows, in order of name, kind and dimensions. Those of one operation share its Op.

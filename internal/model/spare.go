@@ -37,7 +37,7 @@ func (s *spares) drop() {
 
 // spare is a lazy value that may be dropped, and is then made again. Whoever has the old one may go on using it.
 type spare[T any] struct {
-	mu    sync.Mutex
+	turn  turn
 	value atomic.Pointer[T]
 }
 
@@ -46,8 +46,8 @@ func (l *spare[T]) get(of *spares, build func(bytes *atomic.Int64) (T, error)) (
 	if v := l.value.Load(); v != nil {
 		return *v, nil
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.turn.take()
+	defer l.turn.give()
 	if v := l.value.Load(); v != nil {
 		return *v, nil
 	}

@@ -25,4 +25,6 @@
 
 **Tests.** `TestFiltersOfKeysKeepToTheRoomAndChangeNoTrace` in `internal/model/regen`. `TestAnExportReadsNoModelsThatItsTracesAreNotIn` in `internal/center/query` is expected to fail. An export of one trace that lies in two models reads all 24 within reach.
 
-**On separate machines.** With twelve full regions on seven 4-core nodes, eleven exports of one service and window each had [not ended](../where-the-time-goes.md#the-ninth-run-at-4eb344d4) after up to ten minutes. We did not profile them.
+**On separate machines.** With twelve full regions on seven 4-core nodes, eleven exports of one service and window each had [not ended](../where-the-time-goes.md#the-ninth-run-at-4eb344d4) after up to ten minutes.
+A filter selects the traces that have a match in any window or region, so the export follows every split trace of its window, whatever the service. [A profile](../queries-on-seven-nodes.md#the-export) has most of that time in decoding whole groups for one piece's links.
+`check` needs only the service's own spans. It now asks with `--within`, which follows no other trace, and took 0.8 s (`TestAnExportWithinSelectsTracesOnlyByTheSpansThatItShows`). A filtered export without that is still as slow.

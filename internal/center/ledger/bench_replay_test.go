@@ -7,6 +7,7 @@ import (
 	"encoding/gob"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"net/http"
 	httppprof "net/http/pprof"
@@ -46,6 +47,7 @@ var (
 	quiet   = flag.Bool("quiet", false, "have its node do nothing by itself: a minute arrives only at each request for /next")
 	older   = flag.String("older", "", "the -models of another seed, whose first one stands for those of the earlier minutes in which a trace may go on")
 	memory  = flag.Int64("memory", 8<<30, "its memory_bytes; the default is that of a machine with 4 cores and 16 GiB")
+	remote  = flag.Duration("remote", 0, "how long a read of four files in seven takes, as if they were on other nodes")
 	applied = flag.Int("applied", 3, "how many models its node decodes each minute; the busiest of five nodes has three of twelve regions")
 )
 
@@ -70,6 +72,16 @@ func applyEachMinute(ctx context.Context, l *ledger.Ledger, now func() time.Time
 			})
 		}
 	}
+}
+
+// remoteDisk has the delay of -remote. The store opens a file for each read.
+type remoteDisk struct{ vfs.FS }
+
+func (d remoteDisk) Open(name string) (vfs.File, error) {
+	if crc32.ChecksumIEEE([]byte(name))%7 < 4 {
+		time.Sleep(*remote)
+	}
+	return d.FS.Open(name)
 }
 
 func save(path string, v any) error {
@@ -143,7 +155,7 @@ func BenchmarkReplayedHour(b *testing.B) {
 	now := func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 	setClock := func() { ahead.Store(int64(time.Until(minuteAt(lastMinute + 2)))) }
 	setClock()
-	c := querytest.OnDisk(b, vfs.OS(b.TempDir()), ledger.Config{Now: now, MemoryBytes: *memory / 2})
+	c := querytest.OnDisk(b, remoteDisk{vfs.OS(b.TempDir())}, ledger.Config{Now: now, MemoryBytes: *memory / 2})
 	c.Ledger.StopCompacting()
 	must := func(err error) {
 		if err != nil {

@@ -44,6 +44,8 @@ type TraceQuery struct {
 	Match func(*regen.Trace) bool // a last filter, on the whole trace
 	Limit int                     // of a search
 	Bare  bool                    // as in regen.Query
+	// Within has an export give a trace's spans in a window only if one of those passes the filters.
+	Within bool
 }
 
 // Traces is the answer to a search.
@@ -243,10 +245,14 @@ func (f *search) run(ctx context.Context) error {
 }
 
 func (f *search) window(ctx context.Context, w *held) error {
-	if ok, err := f.promising(ctx, w); !ok || err != nil {
+	promising, err := f.promising(ctx, w)
+	if len(promising) == 0 || err != nil {
 		return err
 	}
 	rq := f.q.regen(w.from, w.to, f.doubt)
+	rq.Promising = func(s regen.Source) bool {
+		return slices.ContainsFunc(promising, func(m heldBy) bool { return m.region == s.Region && m.piece.Record.Start.Equal(s.Sealed) })
+	}
 	rq.Dealt = func(region string) {
 		f.dealt = slices.Compact(append(f.dealt, ledger.Range{Region: region, Start: w.from, End: w.to}))
 	}
@@ -314,12 +320,35 @@ func (f *search) wanted(w *held, t *regen.Trace) bool {
 	return false
 }
 
-// promising asks the sums whether a window has a span that the search could want.
-func (f *search) promising(ctx context.Context, w *held) (found bool, err error) {
+// promising asks the sums which of a window's models have a span in it that the search could want.
+func (f *search) promising(ctx context.Context, w *held) (models []heldBy, _ error) {
 	q := f.q
 	if q.Service == "" && q.Operation == "" && !q.Errors && q.MinDuration == 0 && q.MaxDuration == 0 {
-		return true, nil
+		return w.models, nil
 	}
+	if q.Service == "" { // the tables of all services are large, so the first model with such a span stands for all
+		for _, m := range w.models {
+			if found, err := f.promises(ctx, m, w); found || err != nil {
+				return w.models, err
+			}
+		}
+		return nil, nil
+	}
+	found := make([]bool, len(w.models))
+	err := sideBySide(len(found), smallReadsAtOnce, func(i int) (err error) {
+		found[i], err = f.promises(ctx, w.models[i], w)
+		return err
+	})
+	for i, m := range w.models {
+		if found[i] {
+			models = append(models, m)
+		}
+	}
+	return models, err
+}
+
+func (f *search) promises(ctx context.Context, m heldBy, w *held) (found bool, err error) {
+	q := &f.q
 	test := func(r *sums.Row) {
 		if found || q.Errors && r.Status != span.StatusError || q.Operation != "" && string(r.Name) != q.Operation {
 			return
@@ -330,16 +359,12 @@ func (f *search) promising(ctx context.Context, w *held) (found bool, err error)
 				return hi >= int64(q.MinDuration) && (q.MaxDuration == 0 || lo <= int64(q.MaxDuration))
 			})
 	}
-	for _, m := range w.models {
-		s := &scanner{Engine: f.Engine, region: m.region, service: q.Service}
-		if q.Operation != "" {
-			s.table = sums.Operations
-		}
-		if err := s.scan(ctx, m.piece, func(string) func(*sums.Row) { return test }); found || err != nil {
-			return found, err
-		}
+	s := &scanner{Engine: f.Engine, region: m.region, service: q.Service}
+	if q.Operation != "" {
+		s.table = sums.Operations
 	}
-	return false, nil
+	err = s.scan(ctx, m.piece, func(string) func(*sums.Row) { return test })
+	return found, err
 }
 
 // Lookup regenerates the trace that Search or Export gave an id. A miss is

@@ -3,6 +3,9 @@ package regen
 // A clipped query wants its part of each trace that has a match anywhere. The match may be in another
 // piece, of any window or region. So the query follows the links of every split piece in its range.
 
+// across reports whether the query does so.
+func (q *Query) across() bool { return q.Clip && !q.Within && q.filtered() }
+
 // filtered reports whether a query asks more of a span than its time and region.
 func (q *Query) filtered() bool {
 	return q.Service != "" || q.Operation != "" || q.MinDuration > 0 || q.MaxDuration > 0 || q.Errors || len(q.NotStatus) > 0 || q.Rows != nil || len(q.Tags) > 0

@@ -47,8 +47,9 @@ func (g *groupView) aims(block int) (all []aim) {
 		edges []uint16 // the first bucket of each band
 	}
 	var cells []aimedCell // by path
+	g.loadAims(b)
 	for _, c := range b.Cells {
-		if len(c.Bins) == 1 || len(g.places) == 0 || len(g.places[c.Path]) < 2 {
+		if !g.mayAim(&c) {
 			continue
 		}
 		service := must(g.ops[c.Path].service.Aims())
@@ -83,6 +84,10 @@ func (g *groupView) aims(block int) (all []aim) {
 		}
 	}
 	return all
+}
+
+func (g *groupView) mayAim(c *group.Cell) bool {
+	return len(c.Bins) != 1 && len(g.places) > 0 && len(g.places[c.Path]) >= 2
 }
 
 // coarseDurationAims is aims for a block that has CoarseDurations.

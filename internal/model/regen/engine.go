@@ -33,7 +33,8 @@ type engine struct {
 	groups [2]*lru.Cache[groupKey, *groupView]
 	blocks [2]*lru.Cache[blockKey, *assigned]
 	last   *groupView
-	spans  int // assigned so far
+	loaded map[groupKey]*model.Group // see loadGroups
+	spans  int                       // assigned so far
 
 	anchorsOf *lru.Cache[anchorsKey, []sourceEnd]
 	claims    map[entryKey]*resolved
@@ -47,16 +48,17 @@ type engine struct {
 // source is a Source with what has been worked out about it.
 type source struct {
 	Source
-	id        uint32
-	seed      uint64
-	home      time.Time // its busiest window
-	length    int64     // of a window
-	near      []*source // those that its pieces may join
-	ops       map[uint32]*opView
-	flat      *flatForest
-	spans     uint64
-	agreement agreement
-	timelines map[*model.Service]map[timelineKey]*windowTimeline
+	id            uint32
+	seed          uint64
+	home          time.Time // its busiest window
+	length        int64     // of a window
+	near          []*source // those that its pieces may join
+	seeks, sought bool      // a key of its own has been sought; a key has been sought in it
+	ops           map[uint32]*opView
+	flat          *flatForest
+	spans         uint64
+	agreement     agreement
+	timelines     map[*model.Service]map[timelineKey]*windowTimeline
 	// The groups of each key, by window, once a claim needs them.
 	entries map[int64]map[entryKey][]int
 }
@@ -113,7 +115,7 @@ var cacheLimits = [2]int{2 << 20, 12 << 20}
 
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
 	e := &engine{ctx: ctx, tops: map[piece]piece{}, querySeed: seed, old: attrs.NewAssigner(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
-		anchorsOf: lru.New[anchorsKey, []sourceEnd](anchorsLimit), claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
+		anchorsOf: lru.New[anchorsKey, []sourceEnd](anchorsLimit), claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}, loaded: map[groupKey]*model.Group{}}
 	for i, limit := range cacheLimits {
 		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *assigned](limit)
 	}
@@ -163,7 +165,7 @@ func (e *engine) group(s *source, g int) *groupView {
 	v, ok := groups.Get(groupKey{s, g})
 	if !ok {
 		check(e.ctx.Err())
-		read, weight := must(s.Model.Group(g)), 0
+		read, weight := e.readGroup(s, g), 0
 		if h := &s.catalog().Groups[g]; h.First < h.End {
 			if more := must(s.Answered.OfPieces(h.First, h.End-1)); len(more) > 0 {
 				read.Links.Anchors = (&stitch.Links{Anchors: append(more, read.Links.Anchors...)}).ByPiece().Anchors
@@ -176,6 +178,7 @@ func (e *engine) group(s *source, g int) *groupView {
 			v.first = append(v.first, v.first[b]+block.Pieces)
 			weight += 4 * len(block.Cells)
 		}
+		s.loadRows(v.Paths)
 		for _, p := range v.Paths {
 			op := s.op(p.Row)
 			v.ops, v.services = append(v.ops, op), append(v.services, uint64(op.service.FirstRow))

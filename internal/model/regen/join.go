@@ -115,7 +115,7 @@ func (e *engine) anchors(k anchorsKey) []sourceEnd {
 	if ok {
 		return found
 	}
-	for _, s := range e.seek(k.near) {
+	for _, s := range e.mayHold(k.near, k.key, k.answered) {
 		_, anchors, err := s.Model.Ends(k.key)
 		if check(err); k.answered {
 			anchors = slices.Concat(anchors, must(s.Answered.WithKey(k.key)))
@@ -211,7 +211,7 @@ func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
 
 // anchored appends the fragments with a key, if they go under an anchor of a piece.
 func (e *engine) anchored(joints []joint, p piece, a stitch.End, key stitch.Key) []joint {
-	for _, s := range e.seek(p.source) {
+	for _, s := range e.mayHold(p.source, key, false) {
 		ends, _, err := s.Model.Ends(key)
 		check(err)
 		for i, end := range ends {

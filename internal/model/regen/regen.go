@@ -51,6 +51,8 @@ type Query struct {
 	Tags                     []values.Tag         // the span has them all, and the model can vouch for that
 	// OnlyPolls, if set, says whether the root spans of a row that receives are no requests, though their model does not show that. It is for Unnested.
 	OnlyPolls func(Source, *span.Row, span.Status) (bool, error)
+	// Promising, if set, says whether a source may have a span in the range that passes the filters. It is not for a query with Clip.
+	Promising func(Source) bool
 	// WholeFrom and WholeTo are the range of the search that this query is a part of.
 	WholeFrom, WholeTo time.Time
 	// Unknown is told why spans that are left out may have had the Tags.
@@ -60,10 +62,12 @@ type Query struct {
 	Match func(*Trace) bool // a last filter
 	// Clip leaves out the spans that fail From, To or Regions. The span that passes the other filters
 	// may be among those, so that adjoining queries add up to one. It is for queries without a Limit.
-	Clip  bool
-	Bare  bool   // leaves out attributes and resources, which take half of a search's time
-	Limit int    // the most traces; they are then spread over entry operations and durations
-	Seed  uint64 // the same sources and seed give the same traces
+	Clip bool
+	// Within undoes that last rule: the span that passes the filters is in the range and the regions too.
+	Within bool
+	Bare   bool   // leaves out attributes and resources, which take half of a search's time
+	Limit  int    // the most traces; they are then spread over entry operations and durations
+	Seed   uint64 // the same sources and seed give the same traces
 	// Room, if set, is told the bytes of the tables and filters that could be decoded again, and returns how many may stay.
 	Room func(bytes int64) int64
 	// MaxSpans, if set, is where a trace is given up. TooLarge is then told of it.

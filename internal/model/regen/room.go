@@ -29,6 +29,10 @@ func (r *room) allowed() int64 { return r.ask(r.tables + r.filters) }
 // seek returns the sources in which to look for a key of one. Their filters may take half of the room.
 // The same sources keep theirs each time, so a little less room costs only a little time.
 func (e *engine) seek(of *source) []*source {
+	if !of.seeks {
+		of.seeks = true
+		loadFilters(e.near(of))
+	}
 	r := &e.room
 	if r.sought++; r.ask == nil || r.sought < filtersEvery {
 		return e.near(of)

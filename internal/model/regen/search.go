@@ -88,6 +88,9 @@ func (s *search) scopes() (scopes []*scope) {
 
 // open finds the query's service and its groups in the source, and reports whether it is there.
 func (sc *scope) open() bool {
+	if sc.Promising != nil && !sc.Promising(sc.src.Source) {
+		return false
+	}
 	if sc.Service != "" {
 		if sc.services = must(sc.src.Model.Named(sc.Service)); sc.services == nil {
 			return false
@@ -116,7 +119,7 @@ func (sc *scope) inRange(window int64) bool {
 
 func (sc *scope) wantsOp(op uint32, status span.Status, window int64) bool {
 	own := sc.services == nil || slices.ContainsFunc(sc.services, func(s *model.Service) bool { return s.FirstRow <= op && op < s.EndRow })
-	return own && sc.wantsStatus(status) && (sc.Clip && sc.filtered() || sc.inRange(window)) &&
+	return own && sc.wantsStatus(status) && (sc.across() || sc.inRange(window)) &&
 		(sc.Operation == "" || sc.src.op(op).Name == sc.Operation) && (sc.Rows == nil || sc.Rows(sc.src.op(op).row))
 }
 
@@ -193,7 +196,7 @@ func (sc *scope) flatTops() (tops []stretch) {
 // all emits every trace. It first finds the tops above the wanted split pieces, so
 // that it can then assign each block of whole trees once, in order.
 func (s *search) all() {
-	across, above, opened := s.Clip && s.filtered(), map[*source][]uint32{}, map[*source]*scope{}
+	across, above, opened := s.across(), map[*source][]uint32{}, map[*source]*scope{}
 	climb := func(p piece) {
 		s.step()
 		s.makeRoom(p.source)
@@ -290,6 +293,9 @@ func (s *search) sample() {
 // thrift is the spans assigned after which a search passes over large blocks, unless it needs them.
 const thrift = 40_000
 
+// A search reads at most so many groups ahead, and no more once they have so many stored bytes.
+const mostAhead, mostBytesAhead = 16, 256 << 10
+
 // sample emits traces until goal are found, at most each from one group.
 func (sc *scope) sample(r *random, goal, each int) {
 	// A choice is a group, or a stretch of flat trees.
@@ -306,9 +312,19 @@ func (sc *scope) sample(r *random, goal, each int) {
 		choices = append(choices, choice{st, -1})
 	}
 	drawOrder(r, choices, func(c choice) float64 { return c.weight() })
-	for _, c := range choices {
+	for i, c := range choices {
 		if sc.found >= goal {
 			return
+		}
+		// Few groups may have what the query wants. So the longer it takes, the more are read at once.
+		if i >= 2 && (i&(i-1) == 0 || i%mostAhead == 0) {
+			var groups []int
+			for j, bytes := i, int64(0); j < min(i+min(i, mostAhead), len(choices)) && bytes < mostBytesAhead; j++ {
+				if g := choices[j].group; g >= 0 {
+					groups, bytes = append(groups, g), bytes+sc.src.catalog().Groups[g].Bytes()
+				}
+			}
+			sc.loadGroups(sc.src, groups)
 		}
 		stretches, enough := []stretch{c.stretch}, sc.found+min(each, goal-sc.found)
 		if c.group >= 0 {
@@ -419,7 +435,7 @@ func (s *search) emit(top piece) {
 	for i := 0; i < len(t.Spans) && !wanted; i++ {
 		sp := &t.Spans[i]
 		op := s.facts[i].op
-		wanted = (s.Clip || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
+		wanted = (s.Clip && !s.Within || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
 			s.passes(op, sp.Status, func() recipient { return s.recipientOf(i) }) && (!s.Unnested || !s.nested(i) && !s.polls(sp, op))
 		if wanted && len(s.Tags) > 0 && op.table() == nil {
 			if !assigned {
