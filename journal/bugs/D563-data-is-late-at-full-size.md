@@ -14,3 +14,4 @@ The journal has the phases, and what to try.
 
 **What we tried.** [D660](D660-a-center-fed-its-own-overload.md) puts applying before queries and sends regions to their own nodes, and [D700](D700-slots-merged-twice.md) to [D702](D702-a-merge-starves-a-lagging-shard.md) shorten a death. In [the ninth run](../where-the-time-goes.md#the-ninth-run-at-4eb344d4) both halves still showed, on slower machines.
 One center node kept three regions with backlogs, and took 55 to 215 s for each model long after the queries had ended, while other nodes were idle. A region that waits should move to an idle node, and a node should finish its oldest model before it begins another.
+The third region had most likely left its own node, which [D1550](D1550-a-region-stays-at-an-overloaded-node.md) fixes. [The journal](../queries-on-seven-nodes.md#where-regions-deliver) says why the order of models was left as it is.

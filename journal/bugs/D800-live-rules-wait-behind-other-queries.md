@@ -11,6 +11,6 @@
 **Fix.** An instant query that reads only live series has a queue of its own, and a node that is behind lets it in.
 
 **What is left.** With that fix, the same fleet saw 5 of 20 within 15 s, and the median trial took 20 s. Five of the rule's requests still got no answer in 21 s, from four different nodes. So the queue was at most a part of the cause.
-We have no profile of those moments. The rule still waits for a current view of the ledger, which it does not need, and it shares the node's cores with all other work.
+The rule itself took about a CPU-second, and the test gives each node 3 s. It now [takes half of that](../queries-on-seven-nodes.md#the-rule-on-the-live-counts), which has not been tried on an overloaded center. It still waits for a current view of the ledger, and shares the node's cores with all other work.
 
 **Tests.** None shows what is left, which takes an overloaded center. The fix has `TestALiveRuleWaitsForNoOtherQuery` and `TestOnlyLiveRulesPassOtherRequestsAndAllKeepTheirBodies` in `center/prom`.
