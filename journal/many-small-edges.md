@@ -59,7 +59,7 @@ The region has 100,000 operations, and each writer meets most of them less than 
 | 8 | 14% | 79 | 1.7; 88 | 30,000 |
 | **15** | 20% | 83 | 1.2; 69 | 18,000 |
 
-That is one writer's second minute, with the definitions multiplied by 83. Encoding was no slower. The log grows little, since each segment had to define a rare entry again anyway.
+That is one writer's second minute, with the definitions multiplied by 83. Encoding was no slower, and one slot's worth of model took 1,508 kB where it took 1,512. The log grows little, since each segment had to define a rare entry again anyway.
 
 | One shard, two runs of each, side by side | Before | With 15 sightings |
 |---|---|---|
@@ -76,7 +76,22 @@ That is one writer's second minute, with the definitions multiplied by 83. Encod
 | A replay asks for several log positions at once | Its decoder says which definitions it has, so its requests depend on each other. The holders can read ahead without that |
 | Indexes in place of pointers in a dictionary | It halves what is left, which is now about a quarter of what it was |
 
+## On separate machines
+
+The thirteenth run, at 917f866e, had all of these changes but the reading ahead, and others' changes to the cost of a span. **Its link had 40 Mbit/s, where the eleventh had 20,** so only the times up to the commit compare. Each is one run.
+
+| | The eleventh run | The thirteenth |
+|---|---|---|
+| From the seal to the commit, before the restarts | 48 and 62 s | 18 and 22 s |
+| During them | 94 and 79 s, after which it only counted traces | 23, 25 and 33 s |
+| Data age | 194 to 248 s | 122 to 143 s |
+| Flags and refusals | Every whole window was coarsened, and the region pushed back | None |
+
+Both had restarts for only about three minutes, in which the thirteenth restarted nine edges. One of its edges still logged that nearly all of its memory was in use.
+
 ## What stands in the way
+
+**The model does not fit half of 20 Mbit/s.** Unflagged, it takes 81 to 85 MB of the link, and a plan allows 73. So at that rate some services lose their shared values, and are flagged. By arithmetic it needs about 24 Mbit/s.
 
 **Ids that every writer spells out.** A model promises every value of a key that has up to 100, so each writer keeps a key's first 160 in a window. With 83 writers, that is nearly every id of every service.
 
@@ -88,5 +103,11 @@ That is one writer's second minute, with the definitions multiplied by 83. Encod
 | The model, kB | 1,393 | 1,508 |
 | Of that, hashes of shared values | 79 | 294 |
 
-An id that is spelled out and goes with its trace is kept in the tree as a hash, though the service's table then drops it. That is 14% of the model, which at this load is over half of the link, so some services lose their shared values and are flagged.
+An id that is spelled out and goes with its trace is kept in the tree as a hash, though the service's table then drops it. That is 14% of the model, or about as much as it has too many.
 Neither a writer nor a shard sees enough to be sure that a key has over 100 values. The owner of the service does. It could list such keys in its offer, and the plan could have the trees leave them out.
+
+| Weighed, and not built | Why |
+|---|---|
+| A shard leaves out of its trees the ids of a service that had many in the last window | A key with 100 values looks the same to it for minutes, while the writers learn those. Spans of one trace would then disagree, with no flag |
+| Such ids are the first to go when the link is short, like a shard's guesses | A model whose trees lose anything must also carry the counts that the center would derive from them |
+| Models may take more than half of the link | A backlog would drain more slowly after a cut |

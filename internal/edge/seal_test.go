@@ -11,14 +11,22 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-func TestAStoppingNodeWaitsForTheCommitOfASealedWindow(t *testing.T) {
+// followRegion runs a test with an edge named a, whose view follows kv.
+func followRegion(t *testing.T, test func(ctx context.Context, t *testing.T, e *Edge, kv *coord.Cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute) // lets the last timers fire
 		defer stop()
 		kv := coord.NewMem(1).Join(ctx, coord.Member{Name: "a", ID: "a", Voter: true})
 		e := &Edge{view: position.NewView(), schedule: position.Schedule{Window: time.Minute, Grace: 20 * time.Second}}
+		e.env.Config.Name = "a"
 		go func() { _ = e.view.Follow(ctx, kv) }()
+		test(ctx, t, e, kv)
+	})
+}
+
+func TestAStoppingNodeWaitsForTheCommitOfASealedWindow(t *testing.T) {
+	followRegion(t, func(ctx context.Context, t *testing.T, e *Edge, kv *coord.Cluster) {
 		commit := func(next time.Duration) {
 			if _, err := kv.Txn(ctx, nil, (&position.State{Next: int64(next), Replay: 1}).Put(), (&position.Position{Seq: 1, Time: int64(81 * time.Second)}).Put()); err != nil {
 				t.Error(err)
@@ -42,14 +50,7 @@ func TestAStoppingNodeWaitsForTheCommitOfASealedWindow(t *testing.T) {
 
 // D1576.
 func TestAStoppingNodeOfALargeRegionStaysForASealThatIsNear(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, stop := context.WithCancel(t.Context())
-		defer time.Sleep(time.Minute) // lets the last timers fire
-		defer stop()
-		kv := coord.NewMem(1).Join(ctx, coord.Member{Name: "a", ID: "a", Voter: true})
-		e := &Edge{view: position.NewView(), schedule: position.Schedule{Window: time.Minute, Grace: 20 * time.Second}}
-		e.env.Config.Name = "a"
-		go func() { _ = e.view.Follow(ctx, kv) }()
+	followRegion(t, func(ctx context.Context, t *testing.T, e *Edge, kv *coord.Cluster) {
 		write := func(op coord.Op) {
 			if _, err := kv.Txn(ctx, nil, op); err != nil {
 				t.Error(err)
