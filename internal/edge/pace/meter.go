@@ -226,6 +226,10 @@ func (m *Meter) Report(n Node, now time.Time) (r Report, busy float64) {
 	if again {
 		m.caughtUp = now.Add(gainEvery * (lag + mergeLag))
 	}
+	// A region that refuses keeps its nodes behind, so there a replay is over once it has left no more than the usual lag.
+	if m.replays && lag < longLag && n.Snap.Last().Slim {
+		m.replays = false
+	}
 	r.Gaining = m.replays && now.Add(gainEvery*lag).Before(m.caughtUp)
 	if behind && !m.replays && !n.Awaits {
 		r.Lag = min(lag, r.Backlog*3/2) // to refuse would not help an idle node

@@ -326,6 +326,14 @@ func TestAReplayLosesNoDetailAndLimitsIntakeOnlyIfItDoesNotGain(t *testing.T) {
 	}
 }
 
+// D1513. A flood keeps the shard behind, so its replay never ends by catching up.
+func TestAReplayDoesNotExcuseALagForTheRestOfAFlood(t *testing.T) {
+	r := warm(0).replay(10).run(30, 4)
+	if r.core = 0.4; r.run(40, 4).lag() < 36 || r.report.Lag < longLag {
+		t.Errorf("the shard lags by %d s, and reports %v", r.lag(), r.report.Lag)
+	}
+}
+
 // As after a long outage, or a commit that was slow.
 func TestALongBacklogIsShortAgainWithinThreeMinutes(t *testing.T) {
 	r := newRegion().run(400, 0.5).replay(300)
