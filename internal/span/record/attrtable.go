@@ -16,13 +16,14 @@ import (
 
 // attrTable has the attributes of a batch.
 type attrTable struct {
-	texts   []text     // most are distinct within their group
+	texts   []text     // most are distinct among the spans of one service that come together
 	attrs   []uint32   // places in texts: those of each resource, and then of its spans
 	infos   []attrInfo // of the texts, once describe has been called
 	waiting []text     // the attributes that follow attrs
 
 	apart   bool   // every attribute gets a text of its own
-	salt    uint64 // differs for each group, so that recent need not be cleared for it
+	salt    uint64 // a text is found only with the salt that it came with, so recent need not be cleared
+	salts   uint64 // the last that was given out
 	inUse   uint64 // a mask for the part of recent that the request is worth
 	recent  [1 << recentBits]recentText
 	unknown [256]uint8 // see find
@@ -55,7 +56,10 @@ func (s *attrTable) reset(bytes int, apart bool) {
 }
 
 // forget keeps the texts so far from being found again.
-func (s *attrTable) forget() { s.salt += odd }
+func (s *attrTable) forget() {
+	s.salts += odd
+	s.salt = s.salts
+}
 
 // count returns how many attributes there are.
 func (s *attrTable) count() int { return len(s.attrs) + len(s.waiting) }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,7 @@ const (
 // Encoder writes batches as frames, in two parts that may run at the same time. Encode reads the
 // request, and knows nothing of segments. Append adds the definitions that its segment lacks.
 //
-// Encode takes the spans of one resource at a time through three steps: values.go finds a word for
+// Encode takes the spans of one service at a time through three steps: values.go finds a word for
 // each attribute, shape.go a shape for each span, and run.go writes what the shapes leave out.
 type Encoder struct {
 	// Window is the length of the region's windows. NewEncoder makes it a minute.
@@ -76,19 +77,22 @@ type scratch struct {
 	batch   *Batch
 	content []byte // of one entry
 
+	// Of the present groups, which are of one service.
+	service  *service
+	allSpans []shapedSpan
+	missed   []uint32 // places in texts
+
 	// Of the present group.
 	group       *group
-	service     *service
 	serviceName []byte // from appendService
 	resource    []byte // the reference to it
 	resourceRow uint64
-	fixed       word // for every span
-	spans       []shapedSpan
-	missed      []uint32 // places in texts
-	variables   []uint32 // places in words
-	shapes      []byte   // those that are written inline
-	distinct    []uint32 // the places of the resource's texts
-	namesSecret bool     // the name of a span holds a credential
+	fixed       word         // for every span
+	spans       []shapedSpan // a part of allSpans
+	variables   []uint32     // places in words
+	shapes      []byte       // those that are written inline
+	distinct    []uint32     // the places of the resource's texts
+	namesSecret bool         // the name of a span holds a credential
 
 	// By a text's place in the batch.
 	words     []word   // those of spans that were reworked follow
@@ -134,31 +138,47 @@ func (e *Encoder) Encode(b *Batch) error {
 
 // encodeAt is Encode at a time in Unix seconds, which must not run backwards.
 func (e *Encoder) encodeAt(b *Batch, now int64) error {
-	e.policy.now, e.batch, e.service = now, b, nil
+	e.policy.now, e.batch = now, b
 	if e.namesSecret = false; len(b.groups) > 0 {
 		b.describe()
 		e.lastUses = reuse.Zeroed(e.lastUses, len(b.texts))
 		e.words, e.digests = reuse.Resize(e.words, len(b.texts)+1), reuse.Resize(e.digests, len(b.texts)+1)
 	}
-	for i := range b.groups {
-		e.group = &b.groups[i]
-		if s := e.policy.use(e.group.serviceHash); s != e.service {
-			e.service = s
-			s.warm(b.attrsOfService(i))
+	for rest := b.groups; len(rest) > 0; {
+		groups := rest
+		if other := slices.IndexFunc(rest, rest[0].differs); other >= 0 {
+			groups = rest[:other]
 		}
-		e.serviceName = b.appendService(e.serviceName[:0], e.group)
-		e.findResource()
-		if !e.findWords() || !e.findShapes() {
+		if rest = rest[len(groups):]; !e.encodeService(groups) {
 			e.batch, e.group = nil, nil
 			return errNeedsCare
 		}
-		b.runs = e.appendRuns(b.runs)
 	}
 	b.generation, b.entries, b.unscreened = e.generation, e.entries, false
-	if e.batch, e.group = nil, nil; sizeOf(e.words)+sizeOf(e.spans)+sizeOf(e.shapes) > maxPooled {
+	if e.batch, e.group = nil, nil; sizeOf(e.words)+sizeOf(e.allSpans)+sizeOf(e.shapes) > maxPooled {
 		e.scratch = scratch{}
 	}
 	return b.err
+}
+
+// encodeService writes the runs of some groups of one service. It reports false if they hold a credential.
+func (e *Encoder) encodeService(groups []group) bool {
+	b, first := e.batch, &groups[0]
+	e.service = e.policy.use(first.serviceHash)
+	e.service.warm(int(b.spans[groups[len(groups)-1].spans.to-1].attrs.to - first.attrs.from))
+	if !e.findWords(groups) {
+		return false
+	}
+	for i := range groups {
+		g := &groups[i]
+		e.group, e.spans, e.words = g, e.allSpans[g.spans.from-first.spans.from:][:g.spans.len()], e.words[:len(b.texts)+1]
+		e.serviceName = b.appendService(e.serviceName[:0], g)
+		if e.findResource(); !e.findShapes() {
+			return false
+		}
+		b.runs = e.appendRuns(b.runs)
+	}
+	return true
 }
 
 // appendInline writes an entry where its code would be.

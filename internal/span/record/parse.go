@@ -174,6 +174,7 @@ type walk struct {
 	budget       *budget
 	paid         int    // of its tables
 	scoped       []text // the present scope's attributes and name
+	spansSalt    uint64 // with which the last group's spans ended
 	scopeBytes   int    // so far, for MaxScopeBytes
 	madeAttrs    int    // how many of attrs stand for other parts of spans, and so count for no limit
 	quick        bool   // it may give up with errNeedsCare
@@ -227,7 +228,9 @@ func (w *walk) resourceSpans(start, end int) {
 	w.takeService(&g)
 	g.serviceHash, g.attrs = xxh3.Hash(w.bytes(g.service)), w.endAttributes(before.attrs)
 	texts := w.mark().texts
-	w.forget()
+	if w.forget(); len(w.groups) > 0 && !g.differs(w.groups[len(w.groups)-1]) { // a service's instances have most of their attributes in common
+		w.salt = w.spansSalt
+	}
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		first := w.mark()
@@ -248,7 +251,7 @@ func (w *walk) resourceSpans(start, end int) {
 		}
 	}
 	if g.spans, g.texts = between(before.spans, len(w.spans)), between(texts, len(w.texts)); g.spans.len() > 0 {
-		w.groups = append(w.groups, g)
+		w.groups, w.spansSalt = append(w.groups, g), w.salt
 	} else {
 		w.undo(before)
 	}

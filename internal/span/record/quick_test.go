@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -87,5 +88,42 @@ func TestTheQuickReaderPassesATraceState(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAServicesResourcesShareTheirSpansTexts(t *testing.T) {
+	all, build := ptrace.NewTraces(), new(builder)
+	for instance, service := range []string{"a", "a", "", "a", "b", "a"} {
+		td := build.traces(cmp.Or(service, "a"), 3*len(service), func(i int, s ptrace.Span) {
+			s.Attributes().PutStr("zone", "west")
+			s.Attributes().PutStr("http.route", fmt.Sprint("/route/", i%3))
+		})
+		resourceOf(td).PutStr("zone", "west")
+		resourceOf(td).PutInt("instance", int64(instance))
+		td.ResourceSpans().MoveAndAppendTo(all.ResourceSpans())
+	}
+	var own []int
+	for _, g := range must(NewParser(nil).Traces(marshal(all))).groups {
+		own = append(own, g.texts.len())
+	}
+	if want := []int{4, 0, 0, 4, 4}; !slices.Equal(own, want) {
+		t.Errorf("the groups have %v texts of their own, want %v", own, want)
+	}
+	x := NewExpander(nil)
+	for range 3 { // at first they have no codes
+		compare(t, expand(t, x, marshal(all)), oracle(all))
+	}
+}
+
+func TestAValueGetsACodeFromTracesOfTwoResources(t *testing.T) {
+	x, build := NewExpander(nil), new(builder)
+	request := func() []byte {
+		return marshal(build.traces("s", 1, func(i int, s ptrace.Span) {
+			s.SetTraceID([16]byte{1, byte(i)})
+			s.Attributes().PutStr("k", "shared")
+		}))
+	}
+	if expand(t, x, append(request(), request()...)); !bytes.Contains(x.encoder.entries.contents, []byte("shared")) {
+		t.Error("it has none")
 	}
 }

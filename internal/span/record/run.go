@@ -183,7 +183,7 @@ func appendLow(dst []byte, v uint64, bytes int) []byte {
 func (e *Encoder) appendRuns(dst []byte) []byte {
 	spans, first, w := e.batch.spans, e.group.spans.from, &e.run
 	w.former = e.batch.formerPrints
-	e.spellings = reuse.Resize(e.spellings, len(e.words))
+	e.spellings = reuse.Extend(e.spellings, len(e.words)) // it keeps those of the earlier groups
 	e.spell(e.group.texts)
 	e.spell(between(len(e.batch.texts)+1, len(e.words)))
 	const usualBytes = 56 // of a span

@@ -12,13 +12,17 @@ import (
 	"tracefold/internal/span/redact"
 )
 
-// findWords gives each text of the group's spans its word. It reports whether it could, which it cannot once one holds a credential.
-func (e *Encoder) findWords() bool {
-	b, own, firstSpan := e.batch, e.group.texts, e.group.spans.from
-	oneWindow := e.tagSpans()
-	e.words, e.missed = e.words[:len(b.texts)+1], reuse.Resize(e.missed, own.len()+1)
-	missed := e.missed[:e.service.table.probe(b.texts[own.from:own.to], &e.words[own.from], &e.missed[0], own.from)]
-	unknown := e.findLiterals(e.service.table.bringHome(missed, b.texts, e.words))
+// findWords gives each text of some groups' spans its word. It reports whether it could, which it cannot once one holds a credential.
+func (e *Encoder) findWords(groups []group) bool {
+	b, firstSpan, lastGroup := e.batch, groups[0].spans.from, &groups[len(groups)-1]
+	oneWindow := e.tagSpans(b.spans[firstSpan:lastGroup.spans.to])
+	e.missed = reuse.Resize(e.missed, int(lastGroup.texts.to-groups[0].texts.from)+1)
+	missed := 0
+	for i := range groups {
+		own := groups[i].texts
+		missed += e.service.table.probe(b.texts[own.from:own.to], &e.words[own.from], &e.missed[missed], own.from)
+	}
+	unknown := e.findLiterals(e.service.table.bringHome(e.missed[:missed], b.texts, e.words))
 	var left extent // of the spans that judgeRepeats has yet to see
 	for n, i := range unknown {
 		const ahead = 6 // the request may have left the cache
@@ -27,12 +31,12 @@ func (e *Encoder) findWords() bool {
 		if left.from < min(left.to, first+1) { // the policy sees all uses in their order
 			e.judgeRepeats(extent{left.from, min(left.to, first+1)})
 		}
-		w := e.findWord(i, e.words[i], &e.spans[first])
+		w := e.findWord(i, e.words[i], &e.allSpans[first])
 		if e.words[i], left.from = w, first+1; w == 0 {
 			return false
 		}
 		// Most are in a few spans of one trace, like a user's id.
-		mayRepeat := one(e.spans[first].tag != e.spans[last].tag) | one(last-first >= spansPerTag) | one(!oneWindow)&one(first != last)
+		mayRepeat := one(e.allSpans[first].tag != e.allSpans[last].tag) | one(last-first >= spansPerTag) | one(!oneWindow)&one(first != last)
 		if mayRepeat&one(w&isUncoded != 0) != 0 {
 			e.lastUses[i], left.to = first+1, max(left.to, last+1)
 		}
@@ -73,15 +77,14 @@ func literalWord(key word, v uint64) word {
 // A span's tag tells most traces apart. A long trace changes it after so many spans, so that its own values get codes.
 const spansPerTag = 64
 
-// tagSpans gives each span of the group its tag and its window, and reports whether all have one window.
-func (e *Encoder) tagSpans() (oneWindow bool) {
-	spans := e.batch.spans[e.group.spans.from:e.group.spans.to]
-	e.spans = reuse.Resize(e.spans, len(spans))
+// tagSpans gives each of allSpans its tag and its window, and reports whether all have one window.
+func (e *Encoder) tagSpans(spans []parsedSpan) (oneWindow bool) {
+	e.allSpans = reuse.Resize(e.allSpans, len(spans))
 	var trace, run uint64
 	length := uint64(e.Window)
 	window, oneWindow := spans[0].end/length, true
 	for i := range spans {
-		p, s := &spans[i], &e.spans[i]
+		p, s := &spans[i], &e.allSpans[i]
 		hash := traceHash(&p.trace)
 		if trace, run = hash, (run+1)&-one(hash == trace); p.end-window*length >= length {
 			window, oneWindow = p.end/length, false
@@ -94,16 +97,16 @@ func (e *Encoder) tagSpans() (oneWindow bool) {
 // judgeRepeats shows the policy each text in some spans that has no code yet, if another trace or window had it last.
 // All spans with that text get the best word that any of them did.
 func (e *Encoder) judgeRepeats(spans extent) {
-	attrs, owner := e.batch.attrs[:e.spans[spans.to-1].attrs.to], spans.from
-	for at := int(e.spans[owner].attrs.from); at < len(attrs); at++ {
+	attrs, owner := e.batch.attrs[:e.allSpans[spans.to-1].attrs.to], spans.from
+	for at := int(e.allSpans[owner].attrs.from); at < len(attrs); at++ {
 		if at += firstMarked(attrs[at:], e.lastUses); at == len(attrs) {
 			break
 		}
-		for at >= int(e.spans[owner].attrs.to) {
+		for at >= int(e.allSpans[owner].attrs.to) {
 			owner++
 		}
 		i := attrs[at]
-		if s, before := &e.spans[owner], &e.spans[e.lastUses[i]-1]; s.tag != before.tag || s.window != before.window {
+		if s, before := &e.allSpans[owner], &e.allSpans[e.lastUses[i]-1]; s.tag != before.tag || s.window != before.window {
 			if e.words[i].choice() == choiceDigest { // other values may have cost it the vote for its last use, which counts only once
 				e.findWord(i, 0, before)
 			}
