@@ -116,25 +116,34 @@ func (f *inflater) readLengths(buf []uint8, count int) []uint8 {
 		return nil
 	}
 	f.dist.fill(table[:], &literalEntries, 255<<8)
-	for i := 0; i <= count; {
-		if i == count {
-			return buf[:count]
+	const mostEach = 7 + 7 // bits of a code and its count
+	for i := 0; i < count; {
+		b, used := f.peek(), 0
+		take := func(n int) int {
+			v := int(b) & (1<<n - 1)
+			b, used = b>>(n&63), used+n
+			return v
 		}
-		e := table[f.peek()&127]
-		f.pos += int(e & 63)
-		switch s := uint8(e >> 8); {
-		case s < 16:
-			buf[i], i = s, i+1
-		case s == 16 && i > 0:
-			binary.LittleEndian.PutUint64(buf[i:], uint64(buf[i-1])*0x0101010101010101)
-			i += 3 + f.take(2)
-			binary.LittleEndian.PutUint64(buf[i:], 0)
-		case s == 17:
-			i += 3 + f.take(3)
-		case s == 18:
-			i += 11 + f.take(7)
-		default:
-			return nil
+		for used <= mostBits-mostEach && i < count {
+			e := table[b&127]
+			take(int(e & 63))
+			switch s := uint8(e >> 8); {
+			case s < 16:
+				buf[i], i = s, i+1
+			case s == 16 && i > 0:
+				binary.LittleEndian.PutUint64(buf[i:], uint64(buf[i-1])*0x0101010101010101)
+				i += 3 + take(2)
+				binary.LittleEndian.PutUint64(buf[i:], 0)
+			case s == 17:
+				i += 3 + take(3)
+			case s == 18:
+				i += 11 + take(7)
+			default:
+				return nil
+			}
+		}
+		if f.pos += used; i == count {
+			return buf[:count]
 		}
 	}
 	return nil

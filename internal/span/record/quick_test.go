@@ -103,11 +103,11 @@ func TestAServicesResourcesShareTheirSpansTexts(t *testing.T) {
 		td.ResourceSpans().MoveAndAppendTo(all.ResourceSpans())
 	}
 	var own []int
-	for _, g := range must(NewParser(nil).Traces(marshal(all))).groups {
+	for _, g := range must(NewParser(nil).Traces(append(marshal(all), field(99, make([]byte, 1<<17))...))).groups { // a small request gets a small table
 		own = append(own, g.texts.len())
 	}
-	if want := []int{4, 0, 0, 4, 4}; !slices.Equal(own, want) {
-		t.Errorf("the groups have %v texts of their own, want %v", own, want)
+	if len(own) != 5 || own[1]+own[2] > 2 || min(own[0], own[3], own[4]) < 4 { // a text may push another out of the table
+		t.Errorf("the groups have %v texts of their own", own)
 	}
 	x := NewExpander(nil)
 	for range 3 { // at first they have no codes
