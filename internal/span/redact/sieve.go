@@ -89,29 +89,33 @@ func (s *sieve) ending(word string) group {
 
 // joinGroups leaves sieveGroups of them. It always joins the two that together let the fewest more texts pass.
 func joinGroups(groups []group) []group {
-	passes := func(g group) int {
+	passes := func(g *group) int {
 		n := 1
 		for _, fitting := range g[1:] {
 			n *= bits.OnesCount64(fitting)
 		}
 		return n * (bits.OnesCount64(g[0]) + 7*int(g[0]&1)) // the end of a word is as common as several letters
 	}
+	var alone []int
+	for _, g := range groups {
+		alone = append(alone, passes(&g))
+	}
 	for len(groups) > sieveGroups {
 		var best group
 		least, first, second := math.MaxInt, 0, 0
-		for i, a := range groups {
-			for j, b := range groups[:i] {
-				both := a
+		for i := range groups {
+			for j := range groups[:i] {
+				var both group
 				for back := range both {
-					both[back] |= b[back]
+					both[back] = groups[i][back] | groups[j][back]
 				}
-				if more := passes(both) - passes(a) - passes(b); more < least {
+				if more := passes(&both) - alone[i] - alone[j]; more < least {
 					best, least, first, second = both, more, j, i
 				}
 			}
 		}
-		groups[first] = best
-		groups = slices.Delete(groups, second, second+1)
+		groups[first], alone[first] = best, passes(&best)
+		groups, alone = slices.Delete(groups, second, second+1), slices.Delete(alone, second, second+1)
 	}
 	return groups
 }
