@@ -2,7 +2,6 @@ package record
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,12 +143,12 @@ func (e *Encoder) encodeAt(b *Batch, now int64) error {
 		e.lastUses = reuse.Zeroed(e.lastUses, len(b.texts))
 		e.words, e.digests = reuse.Resize(e.words, len(b.texts)+1), reuse.Resize(e.digests, len(b.texts)+1)
 	}
-	for rest := b.groups; len(rest) > 0; {
-		groups := rest
-		if other := slices.IndexFunc(rest, rest[0].differs); other >= 0 {
-			groups = rest[:other]
+	for from, to := 0, 0; from < len(b.groups); from = to {
+		for to < len(b.groups) && !b.groups[from].differs(b.groups[to]) {
+			to++
 		}
-		if rest = rest[len(groups):]; !e.encodeService(groups) {
+		e.service = e.policy.use(b.groups[from].serviceHash)
+		if e.service.warm(b.attrsOfService(from)); !e.encodeService(b.groups[from:to]) {
 			e.batch, e.group = nil, nil
 			return errNeedsCare
 		}
@@ -161,11 +160,9 @@ func (e *Encoder) encodeAt(b *Batch, now int64) error {
 	return b.err
 }
 
-// encodeService writes the runs of some groups of one service. It reports false if they hold a credential.
+// encodeService writes the runs of some groups of the present service, whose spans may have the texts of any earlier one among them. It reports false if they hold a credential.
 func (e *Encoder) encodeService(groups []group) bool {
 	b, first := e.batch, &groups[0]
-	e.service = e.policy.use(first.serviceHash)
-	e.service.warm(int(b.spans[groups[len(groups)-1].spans.to-1].attrs.to - first.attrs.from))
 	if !e.findWords(groups) {
 		return false
 	}
