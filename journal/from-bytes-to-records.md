@@ -3,7 +3,7 @@
 ## The problem
 
 An edge took about 6,400 ns of CPU a span, and was to take 4,500. In the profiles of three edges at 500,000 spans/s, inflating took 425 ns on the reference workload and 462 on fleet.
-The walk with making the record took 1,133 and 1,267. The aim was to save 600 ns of these on both. **That was missed.** @SUMMARY@
+The walk with making the record took 1,133 and 1,267. The aim was to save 600 ns of these on both. **That was missed.** The changes below save about 190 ns of these, and 100 more in inflating profiles. A fat span saves about 3,300.
 
 The fat variant, with spans of 4 KB, had never run at its full 2 GB/s.
 
@@ -29,13 +29,25 @@ The builds ran at the same time on one core, [as before](what-an-edge-still-cost
 | [A sieve](#the-sieve) before the search for credentials | Encoding, fat | 5,914; 6,526 | 2,728; 2,797 |
 | Literal integers are picked out without a branch. The one reading of an attribute says whether it is a numeral, which needs no search. A slot of a service's table has eight bits, not one, for the entries that it has pushed elsewhere. These three were timed together | Encoding, reference | 363; 395 | 340; 372 |
 | | Fleet | 474 | 429 |
-| A service's resources in one request share their spans' attributes, so 3.7 distinct ones a span become about 2.4 | All, reference; fleet | 867; 837 | 839; 802 |
+| A service's resources in one request share their spans' attributes, of which 3.5 a span were distinct in their resource and only 2.2 in their request | All, reference; fleet | 867; 837 | 839; 802 |
 | | Small batches; direct | 1,557; 1,027 | 1,478; 1,038 |
+| The lengths of a block's codes are read from a register | Inflating: reference; small batches; fat | 263; 448; 2,239 | 258; 422; 2,178 |
 | A trace state is read by plain loops, and no longer ends the quick reader of a span | The test's seed had few states, and showed no gain. In the profile of fleet at the full rate, reading them took 36 ns | | |
-@ONLY@
+
 Frames are byte for byte the same after all but the sharing, which changes the order in which codes are given. With it a frame has 60.15 bytes a span for 60.10, and 77.32 for 77.58 with small batches.
 
-@REAL@
+All together, on a new seed, in three runs:
+
+| ns a span | 8d773cc6 | After |
+|---|---|---|
+| Reference | 1,102; 1,224; 1,194 | 1,017; 1,005; 1,002 |
+| Fleet | 1,019; 1,299; 1,279 | 911; 1,123; 1,062 |
+| Fat | 6,794; 8,765; 8,043 | 3,468; 5,166; 5,180 |
+| Small batches | 1,508; 2,391; 2,330 | 1,282; 1,985; 2,011 |
+| Direct | 1,137; 1,080; 1,053 | 1,015; 966; 944 |
+
+Two regions of three edges also ran side by side on four cores, with 70,000 spans/s of fleet each, before the sharing was written. Inflating spans took 354 ns and 281, and the walk with the record 1,129 and 1,034.
+That is one run, of about 600 samples for those two. Nothing here was timed at the full rate.
 
 ## Inflating by vectors
 
@@ -63,7 +75,7 @@ Copying matches in pieces of 32, 64 or 128 bytes, with a prefetch or without, ma
 The first look at a payload went seven bytes at a time by a table of pairs, and stopped wherever a word ended in the last three letters of a known one. That was a quarter of an edge's CPU on fat spans.
 The sieve looks at the last five letters and the character after them, in 32 groups, for 64 places at once. It only chooses where the old test is asked, so it cannot change what is blanked unless it misses a place, which a test checks.
 
-Groups made by sorting the words let 45 places of a span pass. Joining the two that cost least, again and again, leaves 12, and takes 7 ms once. That saved only about 200 ns more: the sieve then waits for memory, as a request of 2 MB has left the core's cache.
+Groups made by sorting the words let 45 places of a span pass. Joining the two that cost least, again and again, leaves 12, and takes 5 ms once. That saved only about 200 ns more: the sieve then waits for memory, as a request of 2 MB has left the core's cache.
 
 **A wrong guess.** We took it that a known word's last three letters stand together. But the hash of those gives "." the code of "n", so `mon.go` matters to the scanner. The test found that at once.
 
