@@ -32,6 +32,7 @@ The builds ran at the same time on one core, [as before](what-an-edge-still-cost
 | A service's resources in one request share their spans' attributes, of which 3.5 a span were distinct in their resource and only 2.2 in their request | All, reference; fleet | 867; 837 | 839; 802 |
 | | Small batches; direct | 1,557; 1,027 | 1,478; 1,038 |
 | The lengths of a block's codes are read from a register | Inflating: reference; small batches; fat | 263; 448; 2,239 | 258; 422; 2,178 |
+| A search of a ring for traces reads only their spans. It must still pass every field of the others, as the last id counts. Such searches took 26 ns for each span of a region | Parsing a request for one trace, for each of its spans | 316; 346; 261 | 159; 166; 130 |
 | A trace state is read by plain loops, and no longer ends the quick reader of a span | The test's seed had few states, and showed no gain. In the profile of fleet at the full rate, reading them took 36 ns | | |
 
 Frames are byte for byte the same after all but the sharing, which changes the order in which codes are given. With it a frame has 60.15 bytes a span for 60.10, and 77.32 for 77.58 with small batches.

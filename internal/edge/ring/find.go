@@ -165,11 +165,11 @@ func (f *finder) record(_ int64, body []byte) error {
 	if len(f.taken) == 0 {
 		return errEnough
 	}
-	return walkRecord(body, f.parser, func(b *record.Batch, inflated int) {
-		f.found.Walked += max(b.Spans(), inflated/spanBytes)
+	wanted := func(id span.TraceID) bool { _, ok := f.taken[id]; return ok }
+	return walkRecord(body, f.parser.Only(wanted), func(b *record.Batch, inflated int) {
+		f.found.Walked += max(b.Spans()+b.Skipped(), inflated/spanBytes)
 		b.Scrub()
-		b.Extract(func(id span.TraceID) bool { _, ok := f.taken[id]; return ok },
-			func(id span.TraceID, otlp []byte) { f.take(id, otlp, arrivalOf(body)) })
+		b.Extract(wanted, func(id span.TraceID, otlp []byte) { f.take(id, otlp, arrivalOf(body)) })
 	})
 }
 

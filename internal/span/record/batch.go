@@ -106,7 +106,7 @@ type group struct {
 	service      extent
 	attrs, spans extent // attrs are the resource's own
 	lacks        lack
-	texts        extent // of its spans
+	texts        extent // that its spans were the first to have; they may also have those of the service's groups just before it
 }
 
 // lack is what some of a group's spans have lost of their scopes, or of themselves. The resource's entry says so for all of them.

@@ -41,7 +41,7 @@ func NewParser(dropKeys []string, dimensions ...string) *Parser {
 	return p
 }
 
-// Only returns a parser that reads just the spans of some traces, which takes a fraction of the time. Its batches are only good for Scrub and Extract.
+// Only returns a parser that reads just the spans of some traces, which takes about half the time. Its batches are only good for Scrub and Extract.
 func (p *Parser) Only(traces func(span.TraceID) bool) *Parser {
 	narrow := *p
 	narrow.only = traces
@@ -319,7 +319,7 @@ func (w *walk) scopeSpans(start, end int) (lacks lack) {
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 2 {
-			if w.only != nil && !w.only(w.traceID(w.lastField(msgSpan, 1, from, pos))) {
+			if w.only != nil && !w.only(w.traceOf(from, pos)) {
 				w.skipped++
 				continue
 			}
@@ -565,6 +565,19 @@ func (w *walk) check(m *message, attrs, pos, end int) {
 			w.spanID(from, pos)
 		}
 	}
+}
+
+// traceOf returns the trace of a span, of which it reads nothing else.
+func (w *walk) traceOf(pos, end int) (id span.TraceID) {
+	for buf := w.buf[:end]; pos < end; {
+		var num, from int
+		if pos+1 < end && buf[pos] == spanAttributeTag && buf[pos+1] <= mostShort {
+			pos += 2 + int(buf[pos+1])
+		} else if num, from, pos = w.next(msgSpan, pos, end); num == 1 {
+			id = w.traceID(from, pos)
+		}
+	}
+	return id
 }
 
 func (w *walk) traceID(from, to int) (id span.TraceID) {
