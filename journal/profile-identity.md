@@ -43,6 +43,7 @@ today's build commits the backlog, in today's version. So a window's record now 
 ## What it costs
 
 - An OTLP profile has four fingerprints where it had one, and a JFR chunk two or more. Past 32,768 in a window, a region's are in its files and not in etcd too.
+- Intake takes about 18% longer over an OTLP profile of 500 stacks than before, in four pairs of runs, and about 35% with XXH3 for each frame. Part of that is [work that its shard no longer does](profile-names.md).
 - A recording of several chunks is converted twice, counts as several profiles, and its earlier chunks count in their own windows.
 - A region that drops an executable's keys refuses profiles without a service after the upgrade from 0ab53f81, until it has committed what that release took. That is about two windows.
 - With those keys dropped, `unknown_service` is in several shards, so no shard prunes it. With only the name dropped, two names of one path can be in two shards, and each prunes its part if that is light.

@@ -320,6 +320,9 @@ func requireFormerNames(t *testing.T, recording []byte) {
 	o.Add("GET /", "main", "a").Values().Append(3)
 	o.Add("", "main").TimestampsUnixNano().Append(1, 2)
 	r.export(intake.Config{}, o.Profiles)
+	if r.first.Identity != 0x71737439457c2095 || stacks.AliasesOf(r.first.Body)[3].Fingerprint != 0x67cfdeae54b35091 { // which are stored too
+		t.Errorf("today's identity is %#x, and its stacks' alias %#x", r.first.Identity, stacks.AliasesOf(r.first.Body)[3].Fingerprint)
+	}
 	check("OTLP", 0xc0b9b3c1cf69f718, 0xc5a911275f4b55c2)
 	r.post("/ingest?name=shop&format=jfr", recording, intake.Config{})
 	check("JFR", 0x129f8523b54cd7f1, 0xfd8a330d1a9ea4c4)

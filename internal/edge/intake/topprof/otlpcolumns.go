@@ -131,9 +131,10 @@ type sampleKey struct{ stack, operation, labels uint64 }
 
 // writeSamples also sets p.Columns, and adds the samples' part of p.FormerDigest.
 func (o *otlp) writeSamples(columns []column, p *Profile) {
-	var keys []sampleKey
-	var values, hashes []uint64 // for each key, one value of each column, and its sample.hash
-	places, width := map[sampleKey]int{}, len(columns)
+	const usualSampleBytes, mostAhead = 8, 4096
+	n, width := min(len(columns[0].message)/usualSampleBytes, mostAhead), len(columns)
+	keys, places := make([]sampleKey, 0, n), make(map[sampleKey]int, n)
+	values, hashes := make([]uint64, 0, n), make([]uint64, 0, n) // for each key, one value of each column, and its sample.hash
 	p.Columns = make([]Column, width)
 	for i, c := range columns {
 		var sum uint64
@@ -151,7 +152,7 @@ func (o *otlp) writeSamples(columns []column, p *Profile) {
 				o.fail(errTooManyValues)
 			}
 		}
-		var withValue []uint64
+		withValue := make([]uint64, 0, len(hashes))
 		for key, hash := range hashes {
 			if values[key*width+i] > 0 {
 				withValue = append(withValue, hash)

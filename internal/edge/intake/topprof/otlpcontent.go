@@ -2,7 +2,7 @@ package topprof
 
 import (
 	"bytes"
-	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -22,11 +22,18 @@ type Column struct {
 
 // Hash returns one for some numbers, in their order.
 func Hash(words ...uint64) uint64 {
-	b := make([]byte, 0, 64)
+	hash := uint64(len(words))
 	for _, word := range words {
-		b = binary.LittleEndian.AppendUint64(b, word)
+		hash = mix(hash, word)
 	}
-	return xxh3.Hash(b)
+	return hash
+}
+
+// mix adds a number to a hash. It runs for each frame of each stack, where XXH3 would take several times as long.
+func mix(hash, word uint64) uint64 {
+	hash = (bits.RotateLeft64(hash*0x9e3779b97f4a7c15, 32) + word + 1) * 0xbf58476d1ce4e5b9
+	hash = (hash ^ hash>>32) * 0x94d049bb133111eb
+	return hash ^ hash>>29
 }
 
 // content hashes a mapping, location, function, link or stack. It reads each once for a request.
@@ -52,7 +59,7 @@ func (o *otlp) hashEntry(table int, entry []byte) (hash uint64) {
 		for f := range o.fields(entry) {
 			if f.id == 1 {
 				for index := range o.varints(f) {
-					hash = Hash(hash, o.content(otlpLocations, index))
+					hash = mix(hash, o.content(otlpLocations, index))
 				}
 			}
 		}
