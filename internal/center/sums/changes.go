@@ -2,6 +2,7 @@ package sums
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -62,7 +63,7 @@ func (cs changes) merged() changes {
 	return all
 }
 
-// changeCounter takes the batches of a step.
+// changeCounter takes one core's share of each batch of a step.
 type changeCounter struct {
 	changes changes
 	mergeAt int // the length of changes at which they are next merged
@@ -118,10 +119,10 @@ func (f Filed) leaveOut(before, after map[correction]bool, old, all []*end) {
 	cancel(filedBefore, filedAfter, before, after)
 }
 
-// add adds what the new ones among some ends change. The ends are in order.
-func (c *changeCounter) add(ends []*end, atOnce int) {
+// add adds what the new ones among some families change. The ends are in order.
+func (c *changeCounter) add(families [][]*end) {
 	c.batches, c.known = c.batches+1, map[likeEnds]uint32{}
-	for few := range families(ends, atOnce) {
+	for _, few := range families {
 		c.old = slices.DeleteFunc(append(c.old[:0], few...), (*end).isNew)
 		if c.settle(c.old, few); len(c.changes) >= c.mergeAt {
 			c.changes = c.changes.merged()
@@ -183,9 +184,25 @@ func (c *changeCounter) settle(old, all []*end) {
 	}
 }
 
+// take adds what another counter has found. Neither may be added to afterwards.
+func (c *changeCounter) take(other *changeCounter) {
+	first, more := uint32(len(c.like)-1), other.changes
+	for i := range more {
+		more[i].own, more[i].by = more[i].own+first, more[i].by+first*min(more[i].by, 1)
+	}
+	c.changes, c.like = append(c.changes, more...), append(c.like, other.like[1:]...)
+	for calls, callees := range other.callees {
+		if c.callees[calls] == nil {
+			c.callees[calls] = callees
+		} else {
+			maps.Copy(c.callees[calls], callees)
+		}
+	}
+}
+
 // finish returns the step's joins. A correction that stands needs a flag only if several services have answered its pool.
-func (c *changeCounter) finish() *Joins {
-	j := newJoins(c.changes, c.like, c.callees)
+func (c *changeCounter) finish(least int) *Joins {
+	j := newJoins(c.changes, c.like, c.callees, least)
 	j.changes = slices.DeleteFunc(j.changes, func(l countedChanges) bool { return l.before && l.after && !j.shared(c.like[l.own].side) })
 	j.file()
 	return j

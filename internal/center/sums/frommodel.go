@@ -336,6 +336,11 @@ func (p *accumulator) add(v *Value) {
 	p.value.Add(&rest)
 }
 
+func (p *accumulator) take(other *accumulator) {
+	p.value.Add(&other.value)
+	p.parts = append(p.parts, other.parts...)
+}
+
 // scratch is memory for writing rows.
 type scratch struct {
 	dense     hist.Dense

@@ -157,6 +157,7 @@ func (e *end) isNew() bool { return e.number >= e.party.FirstNew }
 // Loose anchors, which lead to the spans that lead their calls. It goes by the prefixes of keys, so it may find a few ends more.
 type gathering struct {
 	parties []*Party
+	atOnce  int      // how many other regions are searched side by side
 	seeds   []uint64 // the prefixes that it starts from
 
 	// Of the batch at hand.
@@ -169,7 +170,8 @@ type gathering struct {
 
 // gather calls fn with the ends that so many new keys lead to at a time. An end of the region's own comes once, with all that it bears on.
 func gather(parties []*Party, batchKeys int, fn func([]*end)) error {
-	g := &gathering{parties: parties}
+	const keysForARegion, mostRegions = 1 << 18, 4 // the lists of each are in memory meanwhile
+	g := &gathering{parties: parties, atOnce: min(max(batchKeys/keysForARegion, 1), mostRegions)}
 	var regions []string
 	for i, p := range parties {
 		if p.order, p.sampled = i, map[uint64]bool{}; !p.own() && (i == 0 || parties[i-1].Region != p.Region) {
@@ -231,14 +233,26 @@ func (g *gathering) gatherBatch(prefixes []uint64, others []string, first bool) 
 	if err := g.searchAll(""); err != nil {
 		return err
 	}
-	own := len(g.rounds)
-	for _, region := range others {
-		g.rounds, g.relayed = g.rounds[:own], map[uint64]bool{} // what is found in one region, no other needs
-		if err := g.searchAll(region); err != nil {
-			return err
-		}
+	theirs, err := inEach(others, g.atOnce, func(region string) ([]*end, error) {
+		// What is found in one region, no other needs. This only reads g.seen.
+		apart := &gathering{parties: g.parties, rounds: slices.Clip(g.rounds), seen: g.seen, relayed: map[uint64]bool{}}
+		err := apart.searchAll(region)
+		return apart.ends, err
+	})
+	g.ends = append(g.ends, theirs...)
+	return err
+}
+
+// inEach returns all that fn finds in some other regions, so many at once. fn must touch only the parties of its region.
+func inEach[T any](regions []string, atOnce int, fn func(region string) ([]T, error)) ([]T, error) {
+	var searches errgroup.Group
+	searches.SetLimit(atOnce)
+	found := make([][]T, len(regions))
+	for i, region := range regions {
+		searches.Go(func() (err error) { found[i], err = fn(region); return err })
 	}
-	return nil
+	err := searches.Wait()
+	return slices.Concat(found...), err
 }
 
 // searchAll searches a region's models until no key is wanted.
@@ -290,21 +304,22 @@ func (g *gathering) begin(others []string) (err error) {
 			g.spread(p)
 		}
 	}
-	var theirs []uint64
-	for _, region := range others {
+	theirs, err := inEach(others, g.atOnce, func(region string) ([]uint64, error) {
+		defer g.release(region)
 		prefixes, err := g.newKeys(region)
-		if err == nil {
-			theirs, err = g.descend(theirs, region, prefixes)
+		if err != nil {
+			return nil, err
 		}
-		if g.release(region); err != nil {
-			return err
-		}
+		return g.descend(region, prefixes)
+	})
+	if err != nil {
+		return err
 	}
 	return g.probe(newKeySet(theirs))
 }
 
-// descend appends some prefixes of another region's keys, and those of the Loose anchors under them, whose calls they may lead.
-func (g *gathering) descend(all []uint64, region string, prefixes []uint64) ([]uint64, error) {
+// descend returns some prefixes of another region's keys, and those of the Loose anchors under them, whose calls they may lead.
+func (g *gathering) descend(region string, prefixes []uint64) (all []uint64, _ error) {
 	due := func(p *Party) bool { // a span leads nothing that is out of its reach
 		return p.Region == region && slices.ContainsFunc(g.parties, func(other *Party) bool { return other.Region == region && other.hasNews() && p.near(other) })
 	}
@@ -415,7 +430,9 @@ func (g *gathering) want(prefix uint64) {
 // spread wants the models in reach of one.
 func (g *gathering) spread(p *Party) {
 	for i := 0; !p.found && i < len(g.parties); i++ {
-		g.parties[i].wanted = g.parties[i].wanted || g.parties[i].near(p)
+		if g.parties[i].near(p) {
+			g.parties[i].wanted = true
+		}
 	}
 	p.found = true
 }

@@ -112,17 +112,33 @@ type callSum struct {
 	first [1]hist.Histogram // the memory of its parts, while it has one
 }
 
-func (cs calls) add(c edge, v *Value) {
-	at := c.hash()
-	p := cs[at]
-	for ; p != nil && p.edge != c; p = cs[at] {
-		at++
+// find returns an edge's sum, or else nil and the number for it.
+func (cs calls) find(c *edge) (p *callSum, at uint64) {
+	for at = c.hash(); ; at++ {
+		if p = cs[at]; p == nil || p.edge == *c {
+			return p, at
+		}
 	}
+}
+
+func (cs calls) add(c edge, v *Value) {
+	p, at := cs.find(&c)
 	if p == nil {
 		p = &callSum{edge: c}
 		p.parts, cs[at] = p.first[:0], p
 	}
 	p.add(v)
+}
+
+// take adds other calls, which it uses up.
+func (cs calls) take(other calls) {
+	for _, more := range other {
+		if p, at := cs.find(&more.edge); p == nil {
+			cs[at] = more
+		} else {
+			p.take(&more.accumulator)
+		}
+	}
 }
 
 // addOpen adds open calls, which v has as their callers saw them. Those to a node of kind FromTopic count as from it.

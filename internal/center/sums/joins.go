@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
@@ -19,6 +20,7 @@ import (
 type Joins struct {
 	changes changes
 	like    []likeEnds // that they name
+	least   int        // the fewest that are worth a core of their own
 	calls   calls
 	spans   map[spanRow]*accumulator
 	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
@@ -52,26 +54,89 @@ func (s *side) like() likeCalls {
 func Join(parties []*Party, filed []Filed, memoryBytes int64) (*Joins, error) {
 	const keyBytes = 2 << 10 // for its few ends, while they are settled
 	keys := int(max(memoryBytes/keyBytes, 1))
-	counter := newChangeCounter(filed, 4*keys)
+	least, counters := min(keys, 1<<14), make([]*changeCounter, background.Cores())
+	for i := range counters {
+		counters[i] = newChangeCounter(filed, 4*keys/len(counters))
+	}
 	err := gather(parties, keys, func(ends []*end) {
 		sortEnds(ends)
-		counter.add(ends, min(keys, fewEnds))
+		onCores(families(ends, min(keys, fewEnds)), len(ends)/least, func(core int, share [][]*end) { counters[core].add(share) })
 	})
 	if err != nil {
 		return nil, err
 	}
-	return counter.finish(), nil
+	all, changed := counters[0], 0
+	for _, c := range counters[1:] {
+		changed += len(c.changes)
+	}
+	all.changes = slices.Grow(all.changes, changed)
+	for i := 1; i < len(counters); i++ {
+		all.take(counters[i])
+		counters[i] = nil
+	}
+	return all.finish(least), nil
 }
 
-func newJoins(of changes, like []likeEnds, callees map[likeCalls]map[string]bool) *Joins {
-	return &Joins{of, like, calls{}, map[spanRow]*accumulator{}, callees, map[int64]Orphans{}, answers{}, exactCalls{}, map[int64]bool{}}
+// onCores divides a list evenly among up to so many cores, and at least one. Joined calls are as old as a step is slow.
+func onCores[T any](list []T, most int, fn func(core int, share []T)) {
+	n := min(most, background.Cores())
+	if n <= 1 {
+		fn(0, list)
+		return
+	}
+	_ = background.Each(n, func(_, i int) error { fn(i, list[i*len(list)/n:(i+1)*len(list)/n]); return nil })
+}
+
+func newJoins(of changes, like []likeEnds, callees map[likeCalls]map[string]bool, least int) *Joins {
+	return &Joins{of, like, least, calls{}, map[spanRow]*accumulator{}, callees, map[int64]Orphans{}, answers{}, exactCalls{}, map[int64]bool{}}
 }
 
 // file adds up what the new ends change.
 func (j *Joins) file() {
+	parts := make([]*Joins, background.Cores())
+	onCores(j.changes, len(j.changes)/j.least, func(core int, share []countedChanges) {
+		if parts[core] = j; core > 0 {
+			parts[core] = newJoins(nil, j.like, j.callees, j.least)
+		}
+		parts[core].addAll(share)
+	})
+	for _, part := range parts[1:] {
+		if part != nil {
+			j.take(part)
+		}
+	}
+}
+
+// take adds the sums of another part of the step, which it uses up.
+func (j *Joins) take(part *Joins) {
+	j.calls.take(part.calls)
+	for what, cs := range part.exact {
+		if j.exact[what] == nil {
+			j.exact[what] = calls{}
+		}
+		j.exact[what].take(cs)
+	}
+	for row, sum := range part.spans {
+		if j.spans[row] == nil {
+			j.spans[row] = sum
+		} else {
+			j.spans[row].take(sum)
+		}
+	}
+	for window, o := range part.orphans {
+		j.orphans[window] = j.orphans[window].Plus(o)
+	}
+	for from, to := range part.answers {
+		maps.Copy(to, j.answers[from])
+		j.answers[from] = to
+	}
+	maps.Copy(j.lacking, part.lacking)
+}
+
+func (j *Joins) addAll(changes changes) {
 	room := new([2]end)
-	for i := range j.changes {
-		like := &j.changes[i]
+	for i := range changes {
+		like := &changes[i]
 		c := like.whole(j.like, room)
 		for range like.n {
 			switch e := c.span; {

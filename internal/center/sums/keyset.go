@@ -66,12 +66,13 @@ type groupSet struct {
 	hashes    reuse.Numbers
 	keyFilter [1 << 10]uint64
 	len       int
+	expected  int // how many it makes room for at first
 }
 
 // add reports whether the hash is new.
 func (s *groupSet) add(hash uint32) bool {
 	if s.len == 0 {
-		s.hashes.Reset(0)
+		s.hashes.Reset(s.expected)
 	}
 	if s.hashes.Add(uint64(hash), uint32(s.len)+1) <= uint32(s.len) {
 		return false

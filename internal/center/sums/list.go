@@ -351,8 +351,8 @@ func (l *Ends) groupHash(i int) uint32 {
 
 // groupsWith returns the groups of the ends whose keys have some prefixes.
 func (l *Ends) groupsWith(keys *keySet) (*groupSet, error) {
-	groups := new(groupSet)
 	places, err := l.with(keys)
+	groups := &groupSet{expected: len(places)}
 	if len(places) > 0 {
 		_, err = l.section(groupSection)
 	}

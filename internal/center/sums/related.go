@@ -1,8 +1,6 @@
 package sums
 
 import (
-	"iter"
-
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 )
@@ -13,32 +11,32 @@ import (
 // fewEnds is how many ends are settled at once, unless one family has more. Their tables fit a core's own cache.
 const fewEnds = 256
 
-// families yields all the ends, in lists of at least so many but for the last. Those that bear on each other are in one list, in their given order.
-func families(ends []*end, atLeast int) iter.Seq[[]*end] {
-	return func(yield func([]*end) bool) {
-		firsts := firstRelatives(ends)
-		// Each family goes to the list that is open when its first end comes.
-		sizes := make([]int32, len(ends))
-		for _, first := range firsts {
-			sizes[first]++
-		}
-		next, listOf, taken := []int32{0}, sizes, int32(0) // next is by list: where its next end goes
-		for i, size := range sizes {
-			if size > 0 && int(taken-next[len(next)-1]) >= atLeast {
-				next = append(next, taken)
-			}
-			listOf[i], taken = int32(len(next)-1), taken+size
-		}
-		sorted := make([]*end, len(ends))
-		for i, first := range firsts {
-			at := &next[listOf[first]]
-			sorted[*at] = ends[i]
-			*at++
-		}
-		for list, from := 0, int32(0); list < len(next) && yield(sorted[from:next[list]]); list++ {
-			from = next[list]
-		}
+// families returns all the ends, in lists of at least so many but for the last. Those that bear on each other are in one list, in their given order.
+func families(ends []*end, atLeast int) (lists [][]*end) {
+	firsts := firstRelatives(ends)
+	// Each family goes to the list that is open when its first end comes.
+	sizes := make([]int32, len(ends))
+	for _, first := range firsts {
+		sizes[first]++
 	}
+	next, listOf, taken := []int32{0}, sizes, int32(0) // next is by list: where its next end goes
+	for i, size := range sizes {
+		if size > 0 && int(taken-next[len(next)-1]) >= atLeast {
+			next = append(next, taken)
+		}
+		listOf[i], taken = int32(len(next)-1), taken+size
+	}
+	sorted := make([]*end, len(ends))
+	for i, first := range firsts {
+		at := &next[listOf[first]]
+		sorted[*at] = ends[i]
+		*at++
+	}
+	from := int32(0)
+	for _, to := range next {
+		lists, from = append(lists, sorted[from:to]), to
+	}
+	return lists
 }
 
 // firstRelatives returns, for each end, the place of the first in its family. The ends must be in the order of compareEnds.

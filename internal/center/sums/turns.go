@@ -92,7 +92,7 @@ func (j *Joins) Portions(since time.Time) (all []Portion) {
 	portions := portionsFor(counts)
 	for _, p := range portions {
 		if p.Joins == nil {
-			p.Joins = newJoins(nil, j.like, j.callees)
+			p.Joins = newJoins(nil, j.like, j.callees, j.least)
 			all = append(all, *p)
 		}
 	}
