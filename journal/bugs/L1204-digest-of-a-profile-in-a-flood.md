@@ -11,5 +11,6 @@
 **Fix.** The digest covers the whole body, whatever is stored. The fix of [X1022](X1022-credentials-in-frames.md) had just made room for that.
 
 **What it costs.** An overloaded edge now encodes a profile's stacks before it drops them. It still neither stores nor merges them. The cost was not measured.
+[Later](../profile-names.md) the digest came to cover the fingerprint in place of the body, which ended that cost. `TestAProfileHasOneDigestWhateverIsStoredOfIt` guards it.
 
 **Tests.** `TestAProfileOfOnlyTotalsHasTheFingerprintOfTheWhole` now compares what the digest covers. The script is `floods/profile_of_a_flood_has_another_digest`.
