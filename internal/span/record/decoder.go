@@ -23,12 +23,11 @@ type Decoder struct {
 	// Omit, if set, says which runs and profiles not to pass on.
 	Omit func(partition int, l Label) bool
 
-	runs    []Run
-	waiting []definition
-	have    Have
-	dicts   []*Dict // the one used last comes last
-	idle    int     // slices since the one before it was used
-	gaps    bool    // see NewGapDecoder
+	runs  []Run
+	have  Have
+	dicts []*Dict // the one used last comes last
+	idle  int     // slices since the one before it was used
+	gaps  bool    // see NewGapDecoder
 
 	arrived int64    // of the block that is being read
 	former  []uint64 // of the profile
@@ -84,7 +83,7 @@ func (d *Decoder) Runs(slice []byte, onRuns RunsFunc, onProfile ProfileFunc) err
 		if d.gaps {
 			define, b.sections[ofDigests] = dict.defineKnown, nil // a digest would say that all of its request is counted
 		}
-		if err := d.defineAll(b.definitions, dict, define); err != nil {
+		if err := eachDefinition(b.definitions, entryKinds, define); err != nil {
 			return err
 		}
 		d.have, d.arrived = d.have.with(b.Frames), b.arrived
@@ -95,25 +94,6 @@ func (d *Decoder) Runs(slice []byte, onRuns RunsFunc, onProfile ProfileFunc) err
 	}
 	d.forgetOld()
 	return nil
-}
-
-// defineAll gives define each of some definitions, in order. It takes a few at a time, and first loads the entries that their shapes refer to.
-func (d *Decoder) defineAll(data []byte, dict *Dict, define func(*definition)) error {
-	const atOnce = 16
-	flush := func() {
-		dict.prefetchEntries(d.waiting)
-		for i := range d.waiting {
-			define(&d.waiting[i])
-		}
-		clear(d.waiting) // they point into the slice
-		d.waiting = d.waiting[:0]
-	}
-	defer flush()
-	return eachDefinition(data, entryKinds, func(def *definition) {
-		if d.waiting = append(d.waiting, *def); len(d.waiting) == atOnce {
-			flush()
-		}
-	})
 }
 
 func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error {

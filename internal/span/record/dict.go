@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tracefold/internal/base/prefetch"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
@@ -62,37 +61,6 @@ func (d *Dict) define(def *definition) {
 	default:
 		d.shapes.define(def, d.sharedShape)
 	}
-}
-
-// prefetchEntries begins to load the operations and pairs of the shapes among some definitions. Each is two cache misses away.
-func (d *Dict) prefetchEntries(defs []definition) {
-	ops, pairs := make([]**span.Op, 0, 16), make([]**span.Pair, 0, 256)
-	for i := range defs {
-		if def := &defs[i]; def.kind == kindShape && len(def.content) > 0 {
-			eachCode(def.content, func(kind entryKind, code uint32) {
-				if kind == kindOp {
-					ops = appendPlace(ops, &d.ops, code)
-				} else {
-					pairs = appendPlace(pairs, &d.pairs[kind], code)
-				}
-			})
-		}
-	}
-	for _, op := range ops {
-		prefetch.Of(*op)
-	}
-	for _, p := range pairs {
-		prefetch.Of(*p)
-	}
-}
-
-// appendPlace appends where a code's entry is kept, if it is and places has room, and begins to load that.
-func appendPlace[T any](places []**T, p *pages[T], code uint32) []**T {
-	if at := p.place(uint64(code)); at != nil && len(places) < cap(places) {
-		prefetch.Of(at)
-		return append(places, at)
-	}
-	return places
 }
 
 func (d *Dict) sharedShape(content []byte) *shape {
