@@ -329,3 +329,8 @@ Before we choose what to speed up, three installations of 8d773cc6 run side by s
 
 The eleventh run showed that joined calls fall behind ([D1610](bugs/D1610-joins-fall-behind-on-many-center-nodes.md)), which only a center on several machines can show. With that fixed, how old are they, and which step takes the time?
 Only the twelve regions run. Each now has a `tracefold link` of its own, since the network could only cap a whole machine.
+
+## The thirteenth question, written before the thirteenth run
+
+A region of many edges now has fewer shards, cheaper dictionaries and a hand-over at a stop, all tried only in benchmarks and the simulation. Do 83 one-core edges now carry 1.5 million spans/s through restarts?
+Their model did not fit half of 20 Mbit/s, so this run has 40, to tell the link's flags from the edges'.
