@@ -306,7 +306,7 @@ The machines were busy in every phase. The last to seal were slower machines, of
 
 Five 4-core edges were half idle. The leader's loss of power made one window 128 s old, and nothing was flagged. Its disks of 8 GiB, a third of what the manual advises, were short of room while it was away, and 314 requests were refused and sent again. It passed `check`.
 
-## What stands in the way now
+### What stood in the way then
 
 | Gap | The measurement that shows it | What to try |
 |---|---|---|
@@ -325,10 +325,50 @@ Before we choose what to speed up, three installations of 8d773cc6 run side by s
 2. 83 one-core edges at 1.5 million spans/s, with the default memory, and then a rolling restart. What do the slowest edges do?
 3. Five 8-core edges at 500,000 fat spans/s. What gives first?
 
+## The eleventh run, at 8d773cc6
+
+There were 177 VMs with 557 cores. The table covers the twelve regions' first three whole windows, before the operators. `check` was not run.
+**Counts were fresh, at 112 s in the median window and 130 at worst, for a limit of 97.** With 50 operators, a leader's death and a center node's, the worst was 141 s. The regions took 5.9 million spans/s, since one sender's machine was slow.
+**But joined calls were 300 to 480 s old** ([D1610](bugs/D1610-joins-fall-behind-on-many-center-nodes.md)). No earlier run had measured that.
+
+| Machines | The node's CPU, ns a span | Bytes sent a span | Median and busiest machine | Peak memory, MiB | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 60 of role edge | 8177 | 301 | 40%, 75% | 6995 | 15% | 5% | 11% | 1% | 10% | 57% |
+| 7 of role center | 1835 | 28 | 28%, 43% | 14093 | 15% | 5% | 4% | 0% | 8% | 69% |
+
+| Phase | Parts | Half, 90% and the last had finished, by the window's age in s | A part took: median, 90%, longest | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Shards seal | 180 | 80.7, 81.1, 83.3 | 0.7, 1.1, 3.3 | 23% | 4% | 11% | 1% | 12% | 48% |
+| Owners merge their slots | 180 | 86.4, 88.8, 91.9 | 5.4, 7.4, 9.9 | 41% | 14% | 19% | 1% | 10% | 15% |
+| Owners encode them | 180 | 87.0, 90.3, 92.5 | 0.3, 0.4, 1.0 | 24% | 8% | 14% | 1% | 11% | 42% |
+| The leader checks and commits | 36 | 90.4, 94.8, 96.1 | 3.0, 4.2, 5.5 | 23% | 9% | 14% | 1% | 8% | 44% |
+| The model crosses, and a center node prepares it | 36 | 108.1, 121.2, 125.4 | 17.8, 32.3, 34.8 | 49% | 9% | 5% | 0% | 12% | 26% |
+| That node applies it | 36 | 112.2, 126.1, 130.1 | 3.8, 5.2, 5.5 | 27% | 9% | 11% | 1% | 13% | 39% |
+
+- **The machines mostly waited.** Edges were 57% idle and the center 69%. The tail was in the center's preparing, on a node of which the host withheld 30%.
+- Three regions left their center nodes when their answers timed out, and one node got four ([D1550](bugs/D1550-a-region-stays-at-an-overloaded-node.md)). The operators' p99 was 2.4 s for one service, and 19 s for all services and for 20 traces. A live rule saw 17 of 20 failures within 15 s.
+- One region pushed back for 30 s, while its slowest edge was granted 29% of its time.
+- **83 edges fell behind,** with data 194 to 248 s old and every window flagged. Models had 92 to 94 MB, and commits took 48 to 62 s. The collector took 16% of the edges' CPU, and the other writers' definitions 10%. The restarts brought push-back.
+- **The fat variant was fresh and unflagged** for seven windows, at 100 to 119 s and about 19,000 ns a span. The search for credentials was 28% of that. One edge's host withheld almost half of its time, so some attempts timed out and were sent again.
+
 ## The twelfth question, written before the twelfth run
 
 The eleventh run showed that joined calls fall behind ([D1610](bugs/D1610-joins-fall-behind-on-many-center-nodes.md)), which only a center on several machines can show. With that fixed, how old are they, and which step takes the time?
 Only the twelve regions run. Each now has a `tracefold link` of its own, since the network could only cap a whole machine.
+
+## The twelfth run, at f6379b33
+
+There were 81 VMs with 376 cores, and five whole windows. Counts were 101 to 131 s old. Calls were joined at 153 to 173 s in the first two windows, and past 218 s beside the operators.
+
+| For one window, from its start | s |
+|---|---|
+| The twelve models are applied | 102 to 116 |
+| Each region has fetched the others' asks and searched its span indexes, which takes 8 to 11 s | about 123 |
+| The center has taken the replies, in 4 to 7 s | about 128 |
+| A second round, for the region that delivered last, takes 5 s | about 134 |
+| The step of the joins takes 12 to 22 s, and 27 to 45 s beside the operators | 146 to 156 |
+
+That step ran on one core, and spent about 40% of its time in small reads from other nodes. Those are now cached.
 
 ## The thirteenth question, written before the thirteenth run
 
