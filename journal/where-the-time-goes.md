@@ -374,3 +374,12 @@ That step ran on one core, and spent about 40% of its time in small reads from o
 
 A region of many edges now has fewer shards, cheaper dictionaries and a hand-over at a stop, all tried only in benchmarks and the simulation. Do 83 one-core edges now carry 1.5 million spans/s through restarts?
 Their model did not fit half of 20 Mbit/s, so this run has 40, to tell the link's flags from the edges'.
+
+## The thirteenth run, at 917f866e
+
+There were 88 VMs with 110 cores. **For the first time, the 83 edges kept 1.5 million spans/s whole, unflagged and fresh:** 122 to 127 s, and up to 143 s while nine edges restarted in turn. They refused nothing. `check` was not run.
+Commits took 16 to 33 s, where they had taken 48 to 62. A span cost 15,900 ns, and the machines were 51% idle. A model put 81 to 85 MB on the link.
+
+## The fourteenth question, written before the fourteenth run
+
+The joins now cache what they read from other nodes, and a step takes less CPU. Do twelve regions' calls stay under 180 s old beside 50 operators, and when a center node dies?
