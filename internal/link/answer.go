@@ -41,9 +41,9 @@ func newAnswerer(term context.Context, sp *spool.Spool, cacheBytes int) *answere
 
 // run does one round after another, until the lane's session ends.
 func (a *answerer) run(lane *Lane) {
-	ctx := lane.s.ctx
+	ctx, b := lane.s.ctx, &backlog{asks: map[askName]stitch.Ask{}}
 	for pause := time.Second; ctx.Err() == nil; {
-		if err := a.round(ctx, lane); err == nil || errors.Is(err, spool.ErrChanged) {
+		if err := a.round(ctx, lane, b); err == nil || errors.Is(err, spool.ErrChanged) {
 			pause = time.Second
 		} else if ctx.Err() == nil {
 			slog.Warn("cannot answer the center's asks for keys yet", "err", err)
@@ -53,23 +53,27 @@ func (a *answerer) run(lane *Lane) {
 	}
 }
 
-func (a *answerer) round(ctx context.Context, lane *Lane) error {
-	b, err := lane.Call(routeRound, nil)
+func (a *answerer) round(ctx context.Context, lane *Lane, b *backlog) error {
+	packed, err := lane.Call(routeRound, nil)
 	if err != nil {
 		return err
 	}
-	r, err := unpackRound(b)
+	r, err := unpackRound(packed)
 	if err != nil {
 		return err
 	}
 	a.needed.Store(&r.Needed)
 	release := a.delivered(r.Release) // a model may go during the reply
 	if r.To != nil {
-		if err := a.reply(lane, r); err != nil {
+		if whole, err := a.fetchOld(lane, r, b); !whole {
+			return err
+		}
+		if err := a.reply(lane, r, b.asks, true); err != nil {
 			return err
 		}
 		a.answered.Store(new(r.To[r.Region]))
 	}
+	clear(b.asks)
 	return a.spool.Release(ctx, a.delivered(release))
 }
 
@@ -83,8 +87,8 @@ func (a *answerer) delivered(t time.Time) time.Time {
 	return t
 }
 
-func (a *answerer) reply(lane *Lane, r *Round) error {
-	asks := map[askName]stitch.Ask{} // those of this round, which the cache may be too small for
+// reply answers a round, and adds its asks to those at hand. Unless the round is whole, the reply has only anchors, and all is asked again.
+func (a *answerer) reply(lane *Lane, r *Round, asks map[askName]stitch.Ask, whole bool) error {
 	kept, err := a.spanIndexesFor(lane.s.ctx, r)
 	if err != nil {
 		return err
@@ -92,7 +96,10 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 	// A span index is read from the region's other nodes, so several are searched at once, and beside the fetching of later asks.
 	var searches errgroup.Group
 	searches.SetLimit(searchesAtOnce)
-	reply, began := &Reply{From: r.From, To: r.To}, time.Now()
+	reply, began := new(Reply), time.Now()
+	if whole {
+		reply.From, reply.To = r.From, r.To
+	}
 	var answers []*Answer
 	copies := map[time.Time]int{} // of each window's span index
 	for _, window := range r.SpanIndexes {
@@ -123,7 +130,7 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 	anchors := 0
 	for _, answer := range answers {
 		// That an older span index has nothing goes without saying, if it is the window's only one.
-		if len(answer.Anchors) > 0 || answer.ModelHash == "" || answer.Lacking || !answer.Window.Before(r.From[r.Region]) || copies[answer.Window] > 1 {
+		if len(answer.Anchors) > 0 || whole && (answer.ModelHash == "" || answer.Lacking || !answer.Window.Before(r.From[r.Region]) || copies[answer.Window] > 1) {
 			reply.Answers, anchors = append(reply.Answers, *answer), anchors+len(answer.Anchors)
 		}
 	}
@@ -133,7 +140,7 @@ func (a *answerer) reply(lane *Lane, r *Round) error {
 	}
 	searched := time.Now()
 	if _, err = lane.Call(routeReply, body); err == nil && anchors > 0 {
-		slog.Info("Answered asks for keys", "until", r.To[r.Region].UTC(), "asks", len(asks), "span_indexes", len(answers), "anchors", anchors, "reply_bytes", len(body),
+		slog.Info("Answered asks for keys", "until", r.To[r.Region].UTC(), "whole", whole, "asks", len(asks), "span_indexes", len(answers), "anchors", anchors, "reply_bytes", len(body),
 			"fetch_and_search", searched.Sub(began).Round(time.Millisecond), "reply", time.Since(searched).Round(time.Millisecond))
 	}
 	return err
@@ -208,8 +215,11 @@ func (a *answerer) fetch(lane *Lane, names []askName, atHand map[askName]stitch.
 	}
 	err := g.Wait()
 	for i, name := range names {
-		if atHand[name] = asks[i]; fetched[i] {
+		if fetched[i] {
 			a.asks.Add(name, asks[i], len(asks[i].Steps)+100)
+		}
+		if err == nil { // else some are empty, and a later round would take them for whole
+			atHand[name] = asks[i]
 		}
 	}
 	return asks, err

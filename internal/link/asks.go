@@ -51,7 +51,7 @@ func (r *Round) Asked(reserve time.Time, length time.Duration) iter.Seq2[string,
 	}
 }
 
-// Reply is what a region found in a Round.
+// Reply is what a region found in a Round. One without cursors brings some anchors early, and leaves the Round to be done.
 type Reply struct {
 	From, To Cursor
 	Answers  []Answer

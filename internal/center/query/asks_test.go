@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,7 @@ type asking struct {
 	center  *linktest.Group
 	regions []linktest.Region
 	wans    []*linktest.WAN
+	watch   atomic.Pointer[askWatch]
 }
 
 func newAsking(t *testing.T) *asking { return newAskingWithin(t, ledger.Limits{}, nil) }
@@ -48,7 +50,7 @@ func newAskingWith(t *testing.T, limits ledger.Limits, cfg link.Config) *asking 
 		}
 		server := link.NewServer(n.Creds, l)
 		server.Join(n.Cluster, n.Peer)
-		server.HandleAsks(l)
+		server.HandleAsks(watchedAsks{l, &a.watch})
 		n.Tasks.Go(func() { l.Run(n.Ctx) })
 		n.Tasks.Go(func() { _ = server.Serve(n.Ctx, listener) })
 	})
