@@ -64,7 +64,7 @@ It follows every split trace of the window, since a match may be in any other pi
 |---|---|
 | Climb from the service's own pieces | A trace may have its match any number of joins away, so no set of models is sure to be enough |
 | Follow all traces a step at a time, sorted by group, and join each step's keys with each model's pages | Not built. By arithmetic it still decodes most groups of 24 models and probes 700 filters with millions of keys at each step, which is minutes |
-| `within=true`, which selects a trace only by the spans that the export shows | Built, and `check` uses it. It took 0.8 s for 52 MB, with the delay of `-remote` |
+| `within=true`, which selects a trace only by the spans that the export shows | Built, and [taken out again](queries-on-seven-nodes.within.patch). It took 0.8 s for 52 MB, with the delay of `-remote`. But it is a new parameter that spares only `check`, and `check` then failed against every released center |
 
 ## What stands in the way
 

@@ -28,7 +28,6 @@ type exportCmd struct {
 	Where       []string      `sep:"none" placeholder:"KEY=VALUE" help:"Only traces in which such a span has this value of a dimension."`
 	Errors      bool          `help:"Only traces in which such a span failed."`
 	MinDuration time.Duration `help:"Only traces in which such a span took at least this long."`
-	Within      bool          `help:"Such a span must be in the same window and among the regions. This is far quicker in a large center."`
 
 	Endpoint string            `placeholder:"URL" help:"Send to this endpoint instead: http[s]://host:port for OTLP/HTTP, grpc[s]://host:port for OTLP/gRPC."`
 	Header   map[string]string `placeholder:"NAME=VALUE" help:"A header for the endpoint."`
@@ -40,14 +39,10 @@ func (c *exportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	params := url.Values{
+	stream, err := export.Open(ctx, center, url.Values{
 		"from": {c.From}, "to": {c.To}, "region": c.Region, "service": {c.Service}, "operation": {c.Operation},
 		"errors": {strconv.FormatBool(c.Errors)}, "min_duration": {c.MinDuration.String()}, "kind": {c.Kind}, "where": c.Where,
-	}
-	if c.Within {
-		params.Set("within", "true")
-	}
-	stream, err := export.Open(ctx, center, params)
+	})
 	if err != nil {
 		return err
 	}

@@ -27,4 +27,4 @@
 
 **On separate machines.** With twelve full regions on seven 4-core nodes, eleven exports of one service and window each had [not ended](../where-the-time-goes.md#the-ninth-run-at-4eb344d4) after up to ten minutes.
 A filter selects the traces that have a match in any window or region, so the export follows every split trace of its window, whatever the service. [A profile](../queries-on-seven-nodes.md#the-export) has most of that time in decoding whole groups for one piece's links.
-`check` needs only the service's own spans. It now asks with `--within`, which follows no other trace, and took 0.8 s (`TestAnExportWithinSelectsTracesOnlyByTheSpansThatItShows`). A filtered export without that is still as slow.
+`check` needs only the service's own spans. [A parameter for that](../queries-on-seven-nodes.within.patch) took 0.8 s, but left every other filtered export as slow. Among many large regions, run `check` with `--export-spans 0`.

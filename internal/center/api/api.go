@@ -33,7 +33,7 @@ func Mount(mux *http.ServeMux, e *query.Engine) {
 		"edges":      JSON(s.edges).Only("callers", "peers", "where", "by"),
 		"profile":    Handler(s.profile).Only("type", "version", "operation"),
 		"profiles":   JSON(s.profiles).Only(),
-		"export":     Handler(s.export).Only(append([]string{"within"}, TraceParameters...)...),
+		"export":     Handler(s.export).Only(TraceParameters...),
 	} {
 		mux.Handle("GET /tracefold/v1/"+route, h.OwnKeys(e))
 	}

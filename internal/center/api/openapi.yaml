@@ -251,7 +251,6 @@ paths:
         - $ref: "#/components/parameters/errors"
         - $ref: "#/components/parameters/min_duration"
         - $ref: "#/components/parameters/max_duration"
-        - {name: within, in: query, description: Give a trace's spans in a window only if one of those passes the filters., schema: {type: boolean}}
       responses:
         "200":
           description: The answer.

@@ -127,9 +127,6 @@ func ParseTraceQuery(r *http.Request, f query.Filter) (q query.TraceQuery, err e
 
 func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) error {
 	q, err := ParseTraceQuery(r, f)
-	if err == nil {
-		q.Within, err = boolParam(r, "within")
-	}
 	if err != nil {
 		return err
 	}

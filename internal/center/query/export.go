@@ -65,7 +65,7 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 	begin(coverage)
 	for windows := s.windows(); len(windows) > 0; {
 		n, bytes := 1, windows[0].bytes
-		for ; n < len(windows) && !q.Within && bytes+windows[n].bytes < e.limits.MemoryBytes/8 && !s.differ(windows[0].from, windows[n].from); n++ {
+		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8 && !s.differ(windows[0].from, windows[n].from); n++ {
 			bytes += windows[n].bytes
 		}
 		if err := writeTraces(ctx, turn, e.regenerate(ctx, s, q, windows[:n]), fn); err != nil {
@@ -177,7 +177,7 @@ func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows
 	rq := q.regen(windows[0].from, windows[len(windows)-1].to, func(string) {})
 	memory, counted := &Reservation{usage: usage{engine: e}}, int64(0)
 	defer memory.Release()
-	rq.Clip, rq.Within, rq.Room = true, q.Within, func(bytes int64) int64 { // the exports that are running share one query's memory
+	rq.Clip, rq.Room = true, func(bytes int64) int64 { // the exports that are running share one query's memory
 		room := e.limits.MemoryBytes / int64(max(len(e.exports), 1))
 		memory.Count(min(bytes, room) - counted)
 		counted = min(bytes, room)

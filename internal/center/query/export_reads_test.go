@@ -2,7 +2,6 @@ package query_test
 
 import (
 	"fmt"
-	"maps"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,7 +12,6 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
 	"tracefold/internal/testenv"
 )
@@ -52,39 +50,4 @@ func TestAnExportReadsNoModelsThatItsTracesAreNotIn(t *testing.T) {
 	if alone, beside := filesRead(1), filesRead(12); beside > 2*alone {
 		t.Errorf("it read %d files beside unrelated models, and %d without", beside, alone)
 	}
-}
-
-// D34+: front calls back in its own region and in another. A third trace has no span of back.
-func TestAnExportWithinSelectsTracesOnlyByTheSpansThatItShows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := querytest.New(t, ledger.Config{})
-		client, server := ending(0, 1, 0, "front", span.KindClient), ending(0, 2, 1, "back", span.KindServer)
-		trace := func(id byte, spans ...span.Span) querytest.Trace {
-			return querytest.Trace{ID: span.TraceID{id}, Spans: spans}
-		}
-		c.Deliver("r0", spool.Window{Start: at(0), Model: querytest.Fit(t, time.Minute, trace(1, client), trace(2, client, server), trace(3, client))})
-		c.Deliver("r1", spool.Window{Start: at(0), Model: querytest.Fit(t, time.Minute, trace(1, server))})
-		time.Sleep(time.Minute) // for the joins
-		for _, e := range []struct {
-			regions []string
-			within  bool
-			want    map[string]int
-		}{
-			{[]string{"r0"}, false, map[string]int{"front": 2, "back": 1}},
-			{[]string{"r0"}, true, map[string]int{"front": 1, "back": 1}},
-			{[]string{"r1"}, true, map[string]int{"back": 1}},
-			{nil, true, map[string]int{"front": 2, "back": 2}},
-		} {
-			got, q := map[string]int{}, query.TraceQuery{Filter: query.Filter{From: at(0), To: at(1), Regions: e.regions, Service: "back"}, Within: e.within}
-			err := c.Export(t.Context(), q, func(query.Coverage) {}, func(trace *regen.Trace) error {
-				for _, s := range trace.Spans {
-					got[s.Op.Service]++
-				}
-				return nil
-			})
-			if err != nil || !maps.Equal(got, e.want) {
-				t.Errorf("%+v: got %v, %v", e, got, err)
-			}
-		}
-	})
 }

@@ -44,8 +44,6 @@ type TraceQuery struct {
 	Match func(*regen.Trace) bool // a last filter, on the whole trace
 	Limit int                     // of a search
 	Bare  bool                    // as in regen.Query
-	// Within has an export give a trace's spans in a window only if one of those passes the filters.
-	Within bool
 }
 
 // Traces is the answer to a search.

@@ -4,7 +4,7 @@ package regen
 // piece, of any window or region. So the query follows the links of every split piece in its range.
 
 // across reports whether the query does so.
-func (q *Query) across() bool { return q.Clip && !q.Within && q.filtered() }
+func (q *Query) across() bool { return q.Clip && q.filtered() }
 
 // filtered reports whether a query asks more of a span than its time and region.
 func (q *Query) filtered() bool {

@@ -62,12 +62,10 @@ type Query struct {
 	Match func(*Trace) bool // a last filter
 	// Clip leaves out the spans that fail From, To or Regions. The span that passes the other filters
 	// may be among those, so that adjoining queries add up to one. It is for queries without a Limit.
-	Clip bool
-	// Within undoes that last rule: the span that passes the filters is in the range and the regions too.
-	Within bool
-	Bare   bool   // leaves out attributes and resources, which take half of a search's time
-	Limit  int    // the most traces; they are then spread over entry operations and durations
-	Seed   uint64 // the same sources and seed give the same traces
+	Clip  bool
+	Bare  bool   // leaves out attributes and resources, which take half of a search's time
+	Limit int    // the most traces; they are then spread over entry operations and durations
+	Seed  uint64 // the same sources and seed give the same traces
 	// Room, if set, is told the bytes of the tables and filters that could be decoded again, and returns how many may stay.
 	Room func(bytes int64) int64
 	// MaxSpans, if set, is where a trace is given up. TooLarge is then told of it.

@@ -435,7 +435,7 @@ func (s *search) emit(top piece) {
 	for i := 0; i < len(t.Spans) && !wanted; i++ {
 		sp := &t.Spans[i]
 		op := s.facts[i].op
-		wanted = (s.Clip && !s.Within || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
+		wanted = (s.Clip || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
 			s.passes(op, sp.Status, func() recipient { return s.recipientOf(i) }) && (!s.Unnested || !s.nested(i) && !s.polls(sp, op))
 		if wanted && len(s.Tags) > 0 && op.table() == nil {
 			if !assigned {

@@ -32,9 +32,6 @@ func ExportCommand(binary, token string, args ...string) Exporter {
 	return func(ctx context.Context, region, service string, from, to time.Time) (io.ReadCloser, error) {
 		cmd := exec.CommandContext(ctx, binary, slices.Concat([]string{"export", "--region=" + region, "--service=" + service,
 			"--from", from.UTC().Format(time.RFC3339), "--to", to.UTC().Format(time.RFC3339)}, args)...)
-		if service != "" { // or the center would follow every trace that leaves the window
-			cmd.Args = append(cmd.Args, "--within")
-		}
 		out := &output{cmd: cmd}
 		cmd.Env, cmd.Stderr = append(os.Environ(), "TRACEFOLD_TOKEN="+token), &out.stderr
 		var err error
