@@ -80,6 +80,11 @@ Each row is one run of 210 s with the same seed, on a busy 32-vCPU AMD EPYC VM. 
 | The load has places for each signal | 158, 87, 148 | 58 | 52 | 143 s |
 | **And refused bodies get a longer pause** | 112, 156, **205** | 79 | 40 | 131 s |
 
+Two more runs had later code, with other changes that save an edge's CPU. Their capacity was still taken as 130,000.
+
+- A whole `bench flood` of four minutes, with a fresh seed, took **1.34, 1.33, 1.62 and 1.64 times** that in spans, and 1.1 to 1.6 times in profiles. It passed `check`. Data was at most 116 s old, and the edge took 1,912 MiB.
+- With the earlier load, whose signals share their places, the minutes took 128, 150 and 184 thousand. So the longer pause does not starve such a sender.
+
 **So a long flood now reaches the target in spans, and its first two minutes do not.** In the first 15 s the edge takes all that comes, whole, and its shard gets no time.
 It then has two windows of whole traces to fit and merge, which we reckon at 23 s of the core, and the longer pause begins only after about 25 s. Its lag passes 35 s, so the limit is cut to about 80,000 for 45 s.
 

@@ -50,6 +50,9 @@ To admit a sender in bursts of about 20 s was not tried. It would starve SDKs th
 **Since then** a flooded region [only counts](../counted-tier.md) some or all of its traces, and the controller above is gone. One edge took 1 to 2 times its clean capacity in each minute, and under 1.5 times in 1 of 12 on a machine that was fairly steady.
 That has the figures. The case below was not run again.
 
+**Where bytes are dear,** as on small VMs, it still fell below its capacity. [Two more causes](../what-carrying-still-costs.md#floods) are mended. One edge that pays for its bytes then took 1.3 times in a flood's first two minutes, and 1.6 times after them.
+What is left is the start, when whole traces are still to be merged. It was not run on separate machines again.
+
 **Wrong at first.** We took the pace for the main cause. With only the pace, the holds and the merge mended, the one edge did worse than before: 191, 96, 63, 45 and 22.
 The look-ups cost nearly the same however few spans came, so a pace that saw their cost only lowered the limit further.
 
