@@ -383,3 +383,18 @@ Commits took 16 to 33 s, where they had taken 48 to 62. A span cost 15,900 ns, a
 ## The fourteenth question, written before the fourteenth run
 
 The joins now cache what they read from other nodes, and a step takes less CPU. Do twelve regions' calls stay under 180 s old beside 50 operators, and when a center node dies?
+
+## The fourteenth run, at 76870aa8
+
+There were 81 VMs with 376 cores, and five whole windows, all beside 50 operators. Counts were 100 to 122 s old, and **calls were joined at 136 to 151 s**. A step of the joins took 3 to 7 s. A live rule saw all 20 failures within 15 s.
+Then a leader and a center node died within 17 s of each other. Counts were up to 136 s old, but **some calls were joined only at 211 s**. The new leader first fetched all old asks ([D1611](bugs/D1611-a-new-leader-fetches-old-asks-first.md)).
+A region of the dead node also sent its reply twice, since it went back to that node in between. `check` was not run.
+
+## The fifteenth question, written before the fifteenth run
+
+This run gives the manual its figures, with `check` on every region. Seven installations run side by side, which has made the hosts withhold more before, but there is time for only one run.
+
+1. Twelve regions for ten windows, with 50 operators. A leader and a center node die in the eighth, when there are many old asks.
+2. 83 one-core edges behind 20 Mbit/s: 1.5 million spans/s through a rolling restart, and then 2.5 million.
+3. The fat variant for five windows.
+4. Where does a small region break? Five 2-core edges take 500,000 spans/s of fleet while their leader dies, and four take the same with no fault. Another five take 650,000 and then 800,000, and five more take a workload in which one operation has 90% of the spans.
