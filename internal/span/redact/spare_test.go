@@ -157,3 +157,15 @@ func TestNumeralsHoldNoCredential(t *testing.T) {
 		}
 	}
 }
+
+// Some control characters differ from a digit or a mark only in the bit that tells a letter's case.
+func TestAnyByteMayFollowALeadInALongText(t *testing.T) {
+	for _, word := range slices.Concat(slices.Concat(known...), formStarts) {
+		for c := range 256 {
+			short := " " + word + string([]byte{byte(c)})
+			if hasLead(short) && !hasLead(strings.Repeat(" ", longText)+short) {
+				t.Fatalf("%q leads only in a short text", short)
+			}
+		}
+	}
+}
