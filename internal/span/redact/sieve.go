@@ -27,10 +27,13 @@ const anyClass = 1<<40 - 1
 func newSieve(endings, starts []string) *sieve {
 	s := new(sieve)
 	for c, next := byte(127), uint8(1); c > 0; c-- {
-		if inWord[c] && lower(c) == c {
+		switch {
+		case !inWord[c]: // lower would make a "-" of a carriage return
+		case lower(c) == c:
 			s.classes[c], next = next, next+1
+		default:
+			s.classes[c] = s.classes[lower(c)]
 		}
-		s.classes[c] = s.classes[lower(c)]
 	}
 	for back := range s.shifts {
 		for i := range 64 {
