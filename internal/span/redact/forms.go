@@ -42,7 +42,7 @@ var (
 		"password":        {spaces + "+(", regexp.MustCompile(`^(?i)(?:[\s+]+FOR[\s+][^=]+=)?[\s+(]+`), sqlText},
 		"requirepass":     {" +", gap, anyWord},
 		"masterauth":      {" +", gap, anyWord},
-		"setuser":         {" +", regexp.MustCompile(`^(?:[^<>\r\n]|[^ +>\r\n]<)*[ +][<>]`), aclRules},
+		"setuser":         {" +", gap, aclRules},
 		"migrate":         {" ", regexp.MustCompile(`^(?i) \S+ \d+ .* (?:AUTH|AUTH2 \S+) `), anyWord},
 		"oracle":          {":", regexp.MustCompile(`^(:\w+:[\w$#]+/)[^@]+@`), oracleLogin},
 		"services":        {"/", regexp.MustCompile(`^/T[A-Z\d]{2,}/B[A-Z\d]{2,}/`), pathSegment}, // Slack
@@ -63,10 +63,8 @@ func (s *scanner) afterKeyword(k keyword, word string) {
 	switch k.value {
 	case anyWord:
 		s.oneWord(from, next.percent)
-	case aclRules: // each adds a password or removes one, but <name> is a manual's
-		for ; from >= 0 && (s.text[from-1] != '<' || !strings.HasSuffix(s.peek(from, spaces, next.percent), ">")); from = s.match(k.separator, max(s.at, from)) {
-			s.oneWord(from, next.percent)
-		}
+	case aclRules:
+		s.rules = s.at + reach
 	case sqlText: // in lower case these are also words of a sentence
 		if word[1] < 'a' || s.kind == Statement {
 			s.sqlPassword(from, lower(word[0]) == 'i', next.percent)
@@ -90,6 +88,14 @@ func (s *scanner) afterKeyword(k keyword, word string) {
 	case oracleLogin:
 		s.blank(from, s.until(from, len(s.text), "@", deepest).from)
 	}
+}
+
+// aclRule blanks the password that a rule of ACL SETUSER adds or removes. <name> is a manual's.
+func (s *scanner) aclRule(sign char) {
+	if sign.c == '>' || !strings.HasSuffix(s.peek(sign.to, spaces, sign.percent), ">") {
+		s.oneWord(sign.to, sign.percent)
+	}
+	s.rules = s.at + reach
 }
 
 func (s *scanner) oneWord(from int, percent uint8) {

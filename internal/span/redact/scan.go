@@ -36,6 +36,7 @@ type scanner struct {
 	sql     statement
 	row     row
 	program *program
+	rules   int    // until where a rule of ACL SETUSER may start
 	quoting uint64 // open, at the program's name
 	depth   int    // and nesting
 	sought  int    // bytes that were searched for the ends of elements
@@ -110,7 +111,13 @@ func (s *scanner) mark(c char) {
 	if c.c == '\'' && s.row.isCredential(s) && s.quoted(c) {
 		return
 	}
+	isRule := c.from < s.rules && c.in("<>") && (s.before == ' ' || s.before == '+')
 	s.at, s.before, s.column = c.to, c.c, s.column+1
+	if isRule {
+		s.aclRule(c)
+	} else if c.c == '\n' || c.c == '\r' {
+		s.rules = 0
+	}
 	if c.in("=>") { // a document may start here
 		s.column = 0
 	}
