@@ -27,6 +27,12 @@ var (
 	oracleTool = &program{isOracles: true}
 )
 
+// hasSignOfOracle spares most texts the pattern, which is far slower than a search. A stack trace has a slash in every line.
+func hasSignOfOracle(text string) bool {
+	has := func(part string) bool { return strings.Contains(text, part) }
+	return (has("ORA-") || has("SP2-") || has("TNS-") || has("logon denied")) && signOfOracle.MatchString(text)
+}
+
 // slashLogin blanks the password that may follow a slash. The word before the slash would be the user.
 func (s *scanner) slashLogin(slash char) {
 	const longest = 256
@@ -35,7 +41,7 @@ func (s *scanner) slashLogin(slash char) {
 		return
 	}
 	announced := s.kind == Connection || s.program != nil && s.program.isOracles || hasEnding(s.words[0], connectionEndings) ||
-		signOfOracle.MatchString(s.text[max(slash.from-longest, 0):slash.from])
+		hasSignOfOracle(s.text[max(slash.from-longest, 0):slash.from])
 	if open := s.char(slash.to); open.in(`"'`) { // as a password with odd characters is written
 		end := s.until(open.to, limit, string(open.c), open.percent)
 		if at := s.char(end.to); at.c == '@' && (announced || s.match(oracleServer, at.to) >= 0 || s.match(portAndService, at.to) >= 0) {
