@@ -64,7 +64,7 @@ func (s *scanner) urlChar(at int) char {
 		return char{from: len(s.text), to: len(s.text)}
 	}
 	c := char{from: at, to: at + 1, c: s.text[at]}
-	if c.c == 0 { // Linux puts it between a command's arguments
+	if c.c == 0 && s.zeros {
 		c.c = ' '
 	}
 	for c.c == '%' && c.percent < deepest {

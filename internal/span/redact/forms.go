@@ -38,7 +38,7 @@ var (
 		"bearer":          {" +", gap, bearerToken},
 		"basic":           {" +", gap, basicLogin},
 		"private":         {" +", regexp.MustCompile(`^.KEY(?:.BLOCK)?-----`), privateKey},
-		"identified":      {spaces + "+", regexp.MustCompile(`^(?i)[\s+]+(?:(?:WITH|VIA)[\s+]+[\w']+[\s+]+)?(?:BY|AS|USING)[\s+]+(?:(?:PASSWORD|VALUES)[\s+]+)?`), sqlText},
+		"identified":      {spaces + "+", regexp.MustCompile(`^(?i)[\s+]+(?:(?:WITH|VIA)[\s+]+[\w']+[\s+]+)?(?:BY|AS|USING)[\s+]+(?:(?:PASSWORD|VALUES|RANDOM[\s+]+PASSWORD[\s+]+REPLACE)[\s+]+)?`), sqlText},
 		"password":        {spaces + "+(", regexp.MustCompile(`^(?i)(?:[\s+]+FOR[\s+][^=]+=)?[\s+(]+`), sqlText},
 		"requirepass":     {" +", gap, anyWord},
 		"masterauth":      {" +", gap, anyWord},

@@ -21,6 +21,9 @@ var (
 	// signOfOracle matches the code of one of Oracle's errors, or the words with which it refuses a login.
 	signOfOracle = regexp.MustCompile(`\b(?:ORA|SP2|TNS)-\d{4}|logon denied`)
 
+	// moduleVersion matches what follows the slash in gorm.io/gorm@v1.25.0, which a stack trace may have beside such a sign.
+	moduleVersion = regexp.MustCompile(`^[\w.-]+@v\d`)
+
 	// connectionEndings end the names of connection strings, and the command that takes one.
 	connectionEndings = []string{"connectionstring", "connectstring", "connstring", "connstr", "dsn", "connect", "conn"}
 
@@ -41,7 +44,7 @@ func (s *scanner) slashLogin(slash char) {
 		return
 	}
 	announced := s.kind == Connection || s.program != nil && s.program.isOracles || hasEnding(s.words[0], connectionEndings) ||
-		hasSignOfOracle(s.text[max(slash.from-longest, 0):slash.from])
+		hasSignOfOracle(s.text[max(slash.from-longest, 0):limit]) && !moduleVersion.MatchString(s.text[slash.to:limit])
 	if open := s.char(slash.to); open.in(`"'`) { // as a password with odd characters is written
 		end := s.until(open.to, limit, string(open.c), open.percent)
 		if at := s.char(end.to); at.c == '@' && (announced || s.match(oracleServer, at.to) >= 0 || s.match(portAndService, at.to) >= 0) {

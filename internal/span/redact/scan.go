@@ -36,6 +36,7 @@ type scanner struct {
 	sql     statement
 	row     row
 	program *program
+	zeros   bool   // a zero byte stands before a flag, as between the arguments of a command on Linux, so each is a space
 	rules   int    // until where a rule of ACL SETUSER may start
 	quoting uint64 // open, at the program's name
 	depth   int    // and nesting
@@ -58,7 +59,7 @@ func (s *scanner) scan() {
 }
 
 func (s *scanner) scanAll() {
-	s.before, s.lead = '\n', '\n'
+	s.before, s.lead, s.zeros = '\n', '\n', strings.Contains(s.text, "\x00-")
 	switch s.kind {
 	case Query:
 		s.before, s.lead = '?', '?'

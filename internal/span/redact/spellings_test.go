@@ -28,6 +28,10 @@ func TestRarerSpellingsOfCredentials(t *testing.T) {
 		`{"body":"--b\r\nContent-Disposition: form-data; name=\"password\"\r\n\r\n«hunter»\r\n--b--"}`,
 
 		"ORA-01017: logon denied for scott/«Zq7vKx9Xw»@ORCL", "logon denied for scott/«tiger»@ORCL", "ORA-12154: could not resolve scott/«tiger»@ORCL", "access denied for actions/checkout@v4",
+		"scott/«tiger»@ORCL: ORA-01017", "ORA-00942 at gorm.io/gorm@v1.25.0",
+
+		"SET PASSWORD = '«new1»' REPLACE '«old1»'", "ALTER USER shop IDENTIFIED BY RANDOM PASSWORD REPLACE '«old1»'", part + "password\r\n\r\n«hunter»\r\n--b--",
+		"POST /token:refresh_v2 200", "redirect from /login to /password:reset", "postgres://«u»:«hunter\x00two»@h/db",
 	} {
 		sent := strings.NewReplacer("«", "", "»", "").Replace(text)
 		if got := Text(sent); got != blankedAsMarked(text) {

@@ -198,7 +198,11 @@ func (s *scanner) afterEquals(name string, equals char) {
 		s.quoted(s.past(c.to, "= "))
 	case s.sql.inside && c.c == '"' && s.char(s.char(s.wordEnd(c.to)).to).c == '.': // "table"."column"
 	case s.sql.inside && c.c == '$' && s.dollarQuoted(c.from):
-	case s.structured(c), s.headerWords(name, c, "\r\n,]}", percent):
+	case s.structured(c):
+		if strings.EqualFold(name, "password") { // SET PASSWORD may go on with the old one
+			s.sqlPassword(s.match(replacing, s.at), false, percent)
+		}
+	case s.headerWords(name, c, "\r\n,]}", percent):
 	case s.kind == Argument && equals.from == len(name):
 		s.bare(equals.to, "", 0)
 	case s.sql.inside && s.lead != ';' && (spaced || c.in(":@")), isSameField(name, word), spaced && s.match(expression, c.from) >= 0:
@@ -270,7 +274,7 @@ func (s *scanner) afterColon(name string, colon char) {
 }
 
 // signOfWindows matches a program's file, a path with backslashes, or another flag with a slash.
-var signOfWindows = regexp.MustCompile(`(?i)\.(?:exe|cmd|bat|ps1)\b|\\\w| /\w+[: ]`)
+var signOfWindows = regexp.MustCompile(`(?i)\.(?:exe|cmd|bat|ps1)\b|\\\w| /\w+:`)
 
 // isWindowsFlag reports whether a name is that of a flag such as /password:value. A route such as /token:refresh has the same form.
 func (s *scanner) isWindowsFlag(name string, value char) bool {
@@ -281,7 +285,7 @@ func (s *scanner) isWindowsFlag(name string, value char) bool {
 		return s.kind == Argument
 	}
 	return strings.IndexByte(" \t\x00\"", s.text[slash-1]) >= 0 &&
-		(signOfWindows.MatchString(s.text[max(slash-reach, 0):slash]) || s.text[slash-1] != '"' && looksLikeKey(s.peek(value.from, spaces, 0)))
+		(signOfWindows.MatchString(s.text[max(slash-reach, 0):slash]) || s.text[slash-1] != '"' && isSurelyKey(s.peek(value.from, spaces, 0)))
 }
 
 // isPathInCode reports whether what follows "::" is written like a function, goes on as a call or a longer path does, or is in a list of such.
