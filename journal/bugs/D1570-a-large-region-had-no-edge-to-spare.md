@@ -14,3 +14,5 @@ A replay went to an edge that had a shard already. And with 76 edges in place of
 **Cost.** More shards have the largest size. With 64 to 67 such edges, that size is five partitions where it was four, and there are like bands at other sizes.
 
 **Tests.** `TestARollingRestartOfALargeRegionStartsNoTenureButThatOfTheNodeThatStops` in `internal/edge/leader`, and `TestEachOwnerBeginsWithOneOfTheLargestSlots` in `internal/edge/merge`.
+
+**What it first broke.** A model-run tester of large regions found that with 49 workers, one absence started 58 tenures: the region went from 43 to 48 and back. A region now counts as large for as long as it has a node for each tenure of a large one. The test of rolling restarts has that size, and fails without this.

@@ -29,7 +29,18 @@ const wholeReplaysAbove = 48
 // what they save by all sharing a replay. See journal/a-death-at-full-load.md.
 const sharedReplaysUpTo = 7
 
-// tenuresFor returns how many tenures a region of over wholeReplaysAbove workers should have, given their lanes and how many it has now.
+// isLarge reports whether a region has over wholeReplaysAbove workers, or a few less and the tenures that such a region has.
+// Otherwise one absence at that size would start all tenures again, and so would the return.
+func isLarge(workers []worker, tenures int) bool {
+	lanes := 0
+	for _, w := range workers {
+		lanes += w.threads
+	}
+	least := tenuresFor(wholeReplaysAbove+1, 0)
+	return len(workers) > wholeReplaysAbove || min(len(workers), tenures) >= least && tenuresFor(lanes, tenures) == tenures
+}
+
+// tenuresFor returns how many tenures a large region should have, given their lanes and how many it has now.
 //
 // Each tenure reads the dictionaries of all writers and names its values to all slots, whatever its size, and the largest sets the region's
 // pace. So there are as few as that size allows, and at least one lane in sixteen has none. Those nodes merge the largest slots, and take
@@ -92,7 +103,7 @@ func adopt(st *position.State, live func(session string) bool, workers []worker)
 	burden := func(w worker) float64 { return float64(owned[w.session]) * (w.busy + 0.1) / float64(w.threads) }
 	gone := float64(n*len(workers)) / record.Partitions
 	replays := int(2*gone + 0.75)
-	if len(workers) > wholeReplaysAbove {
+	if isLarge(workers, before) {
 		replays = (n*tenuresFor(len(workers), before) + record.Partitions/2) / record.Partitions
 	} else if len(workers) <= sharedReplaysUpTo && !slices.ContainsFunc(workers, func(w worker) bool { return tenures[w.session] != w.threads }) {
 		replays = len(workers)
@@ -211,7 +222,7 @@ func balance(st *position.State, workers []worker) {
 		return
 	}
 	tenures := len(lanes)
-	if len(workers) > wholeReplaysAbove {
+	if isLarge(workers, len(st.Assignments)) {
 		tenures = tenuresFor(len(lanes), len(st.Assignments))
 	}
 	least, larger := record.Partitions/tenures, record.Partitions%tenures

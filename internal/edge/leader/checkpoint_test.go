@@ -158,7 +158,8 @@ func TestNoNodeGetsAThirdTenureWhileOthersHaveOne(t *testing.T) {
 
 // D1570. Each commit that found a node away started several tenures again, on nodes that had one already.
 func TestARollingRestartOfALargeRegionStartsNoTenureButThatOfTheNodeThatStops(t *testing.T) {
-	for _, size := range []int{50, 64, 68, 77, 100, 140, 300} {
+	sizes := []int{49, 50, 64, 68, 77, 100, 140, 300}
+	for round, size := range slices.Concat(sizes, sizes) {
 		workers, st := someWorkers(size), new(position.State)
 		adopt(st, nil, workers)
 		balance(st, workers)
@@ -166,9 +167,12 @@ func TestARollingRestartOfALargeRegionStartsNoTenureButThatOfTheNodeThatStops(t 
 		for i := range workers {
 			has := slices.ContainsFunc(st.Assignments, func(a position.Assignment) bool { return a.Session == workers[i].session })
 			left, issued := slices.Delete(slices.Clone(workers), i, i+1), st.Issued
+			workers[i].session, workers[i].restarts = workers[i].session+" again", 1
+			if round >= len(sizes) { // it is back before the leader has seen it go
+				left = workers
+			}
 			adopt(st, among(left), left)
 			balance(st, left)
-			workers[i].session, workers[i].restarts = workers[i].session+" again", 1
 			if balance(st, workers); has && st.Issued != issued+1 || !has && st.Issued != issued {
 				t.Fatalf("of %d nodes, restart %d starts %d tenures", size, i, st.Issued-issued)
 			}
