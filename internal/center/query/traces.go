@@ -351,11 +351,14 @@ func (f *search) promises(ctx context.Context, m heldBy, w *held) (found bool, e
 		if found || q.Errors && r.Status != span.StatusError || q.Operation != "" && string(r.Name) != q.Operation {
 			return
 		}
-		found = r.Window.Before(w.to) && !r.Window.Before(w.from.Add(w.from.Sub(w.to)+1)) &&
-			slices.ContainsFunc(r.Value(true).Durations, func(b hist.Bucket) bool {
-				lo, hi := hist.Bounds(b.Index)
-				return hi >= int64(q.MinDuration) && (q.MaxDuration == 0 || lo <= int64(q.MaxDuration))
-			})
+		if !r.Window.Before(w.to) || r.Window.Before(w.from.Add(w.from.Sub(w.to)+1)) {
+			return
+		}
+		v := r.Value(true)
+		found = slices.ContainsFunc(v.Durations, func(b hist.Bucket) bool {
+			lo, hi := hist.Bounds(b.Index) // a model's own bucket may be wider, by up to the error
+			return float64(hi)*(1+v.Error) >= float64(q.MinDuration) && (q.MaxDuration == 0 || float64(lo) <= float64(q.MaxDuration)*(1+v.Error))
+		})
 	}
 	s := &scanner{Engine: f.Engine, region: m.region, service: q.Service}
 	if q.Operation != "" {
