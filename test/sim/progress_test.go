@@ -136,7 +136,7 @@ func TestAbsentFingerprintsKeepNoSegments(t *testing.T) {
 func poisonedProfile(w *world, samples int64) []byte {
 	p, err := stacks.ParseFolded(fmt.Appendf(nil, "main;work %d\n", samples), stacks.Meta{Labels: map[string]string{"service_name": "poison"}})
 	w.must(err)
-	format := codec.Format{Magic: "TFpr", Version: 3}
+	format := codec.Format{Magic: "TFpr", Version: 4}
 	body, err := format.Unwrap(p.Body)
 	w.must(err)
 	body[len(body)-1]++
