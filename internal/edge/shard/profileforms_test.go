@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/binary"
@@ -202,6 +203,28 @@ func TestAnOTLPSampleCountsOnceHoweverItIsEncodedBatchedOrSplit(t *testing.T) {
 		}
 		if r.samples != want {
 			t.Errorf("seed %d: %d samples count, of %d", seed, r.samples, want)
+		}
+	}
+}
+
+// Node's idle samples have a count and no time.
+func TestAPartedOTLPProfileCountsOnceThoughAStackHasNoTime(t *testing.T) {
+	m := measurement{service: "shop", start: epoch, samples: []measured{{"main a", "0", 2, 0}, {"idle", "0", 2, 0}}}
+	for _, order := range [][]string{{"samples", "cpu"}, {"cpu", "samples"}} {
+		random, r := rand.New(rand.NewPCG(1, 1)), newProfileRegion(t)
+		var want uint64
+		for _, typ := range order {
+			request := m.encode(random, []string{typ})
+			for _, s := range request.ResourceProfiles().At(0).ScopeProfiles().At(0).Profiles().At(0).Samples().All() {
+				if isIdle := request.Dictionary().StackTable().At(int(s.StackIndex())).LocationIndices().Len() == 1; isIdle && typ == "cpu" {
+					s.Values().SetAt(0, 0)
+				}
+			}
+			r.export(intake.Config{}, request)
+			want = cmp.Or(want, r.samples)
+		}
+		if r.samples != want {
+			t.Errorf("%v: %d samples count, of %d", order, r.samples, want)
 		}
 	}
 }
