@@ -46,6 +46,9 @@ func otlpParts(whole record.Profile, c stacks.Compacted, sent *topprof.Profile) 
 			}
 			aliases = append(aliases, alias(stacks.Left, columnAlone, time.Samples), alias(stacks.Sought, columnOfBoth, time.Samples),
 				alias(stacks.Left, has, time.Stacks), alias(stacks.Sought, lacks, time.Stacks))
+			if time.Listed != time.Stacks {
+				aliases = append(aliases, alias(stacks.Left, has, time.Listed), alias(stacks.Sought, lacks, time.Listed))
+			}
 		}
 		part := whole
 		part.Identity, part.Sent = identity, whole.Sent/len(c.Columns)

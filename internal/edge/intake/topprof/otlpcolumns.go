@@ -159,6 +159,9 @@ func (o *otlp) writeSamples(columns []column, p *Profile) {
 			}
 		}
 		p.Columns[i] = Column{Samples: Hash(c.sampleType.hash(), xxh3.Hash(c.id), sum), Stacks: hashSet(withValue)}
+		if p.Columns[i].Listed = p.Columns[i].Stacks; len(withValue) < len(hashes) {
+			p.Columns[i].Listed = hashSet(slices.Clone(hashes))
+		}
 	}
 	for i := 0; i < len(keys) && o.err == nil; i++ {
 		o.w.sample(o.locations(keys[i].stack), keys[i].operation, values[i*width:][:width]...)

@@ -18,6 +18,8 @@ type Column struct {
 	Samples uint64
 	// Stacks covers only which stacks, attributes and links have any value, which the sample types of one measurement share.
 	Stacks uint64
+	// Listed also covers those whose value is 0, as the time of Node's idle samples is. In a later sample type, it includes the earlier ones'.
+	Listed uint64
 }
 
 // Hash returns one for some numbers, in their order.
