@@ -17,3 +17,7 @@
 **Fix.** Each form has a rule. A zero byte is read as a space, in the one place that decodes characters, so every rule for command lines takes it. `ACL SETUSER` also loses passwords that it removes with `<`. A flag with a slash needs a sign of Windows or a value that looks like a key, because a route such as `/token:refresh` has the same form.
 
 **Tests.** `TestRarerSpellingsOfCredentials` in `internal/span/redact`. Without this fix and that of X70+, 25 of its texts fail. The script is `intake/credentials_in_more_forms`.
+
+**What the first fix broke.** A model-run tester of credentials found five regressions, which are fixed. The loop over the rules of `ACL SETUSER` skipped the text between them, so a `-a SECRET` there was stored, and it was quadratic: 32 KiB took 2.5 s (`acl_test.go`).
+A zero byte inside a password ended it, so one now counts as a space only in a text that has one before a flag. Routes such as `/token:refresh_v2` were blanked. And the pattern for X70+ ran at every slash of a stack trace, which cost 6 to 14 times the CPU, and now about 1.5.
+That tester also found `SET PASSWORD = 'a' REPLACE 'x'` and `RANDOM PASSWORD REPLACE 'x'`, which now have rules. An argument with a space in it still loses only its first word, as in any command line that was joined without quotes.
