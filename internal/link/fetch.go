@@ -55,7 +55,11 @@ func (l *Lane) fetch(route string, name []byte) ([]byte, error) {
 func (l *Lane) fetchPart(route string, name []byte, offset, n int) (size int, part []byte, err error) {
 	l.fetches <- struct{}{}
 	defer func() { <-l.fetches }()
-	if err := l.admitCall(n, l.s.ctx.Err); err != nil {
+	admit := l.admitCall
+	if route == routeAsk {
+		admit = l.admitKeys
+	}
+	if err := admit(n, l.s.ctx.Err); err != nil {
 		return 0, nil, err
 	}
 	request := append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(offset)), uint64(n)), name...)

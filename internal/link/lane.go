@@ -17,6 +17,9 @@ const (
 	// laneShare is the part of the link that calls have while a model is being
 	// sent. They may save it up for laneBurst of the whole link.
 	laneShare, laneBurst = 0.03, time.Second / 4
+	// The asks and answers for keys have as much again, which they may save up for keysWindows. If any region is late,
+	// its asks and the answers to them are ready only while the next model crosses, and every region's joins wait for them.
+	keysWindows = 2
 	// laneCalls is the most calls in progress at once. More wait.
 	laneCalls = 5
 )
@@ -26,6 +29,7 @@ const (
 type Lane struct {
 	s         *session
 	share     *rate.Limiter
+	keysShare *rate.Limiter
 	calls     chan struct{}
 	fetches   chan struct{}
 	uploading atomic.Int32  // Calls that have chunks to send
@@ -40,11 +44,12 @@ func newLane(s *session) *Lane {
 	bytesPerSecond := float64(s.cfg.BitsPerSecond / 8)
 	burst := max(wireBytes(s.chunk), int(laneBurst.Seconds()*bytesPerSecond))
 	return &Lane{
-		s:       s,
-		share:   rate.NewLimiter(rate.Limit(laneShare*bytesPerSecond), burst),
-		calls:   make(chan struct{}, laneCalls),
-		fetches: make(chan struct{}, fetchCalls),
-		turn:    make(chan struct{}, 1),
+		s:         s,
+		share:     rate.NewLimiter(rate.Limit(laneShare*bytesPerSecond), burst),
+		keysShare: rate.NewLimiter(rate.Limit(laneShare*bytesPerSecond), int(keysWindows*s.spool.Window().Seconds()*laneShare*bytesPerSecond)),
+		calls:     make(chan struct{}, laneCalls),
+		fetches:   make(chan struct{}, fetchCalls),
+		turn:      make(chan struct{}, 1),
 	}
 }
 
@@ -55,6 +60,9 @@ func (l *Lane) Call(name string, body []byte) ([]byte, error) {
 	return l.call(name, body, func(m *message) (func() ([]byte, error), error) {
 		l.uploading.Add(1)
 		defer l.uploading.Add(-1)
+		if name == routeReply {
+			return l.s.upload(m, l.admitKeys)
+		}
 		return l.s.upload(m, l.admitCall)
 	})
 }
@@ -89,6 +97,14 @@ func (l *Lane) admitCall(bytes int, send func() error) error {
 	l.turn <- struct{}{}
 	defer func() { <-l.turn }()
 	return l.when(func() bool { return !l.modelsWait() || l.share.AllowN(time.Now(), wireBytes(bytes)) }, send)
+}
+
+// admitKeys is admitCall for a part of an ask or of a reply.
+func (l *Lane) admitKeys(bytes int, send func() error) error {
+	if l.modelsWait() && l.keysShare.AllowN(time.Now(), wireBytes(bytes)) {
+		return send()
+	}
+	return l.admitCall(bytes, send)
 }
 
 func (l *Lane) admitBulk(_ int, send func() error) error {

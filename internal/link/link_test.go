@@ -192,6 +192,7 @@ func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test 
 				r.laned.Add(int64(len(body)))
 				return append([]byte(region), body[:min(len(body), link.MaxLaneReply-len(region))]...), nil
 			})
+			s.HandleLane("keys/reply", func(context.Context, string, []byte) ([]byte, error) { return nil, nil })
 			s.HandleLane("name", func(context.Context, string, []byte) ([]byte, error) { return []byte(n.Name), nil })
 			s.HandleLane("refuse", func(_ context.Context, _ string, nodes []byte) ([]byte, error) {
 				if bytes.Contains(nodes, []byte(n.Name)) {
