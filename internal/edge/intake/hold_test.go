@@ -115,3 +115,16 @@ func TestOnlyAFloodedRegionAsksForTheLongPause(t *testing.T) {
 		})
 	}
 }
+
+// Bursts that never last are no long flood, however often they come.
+func TestBriefBurstsOfRefusedBodiesAreNotAskedToWaitForLonger(t *testing.T) {
+	w, now := newWaste(wastePerCore), time.Now()
+	for burst := range 5 {
+		for range 64 {
+			if now = now.Add(time.Millisecond); w.tooMuch(now, wastePerCore/16) {
+				t.Fatalf("burst %d was", burst)
+			}
+		}
+		now = now.Add(10 * time.Second)
+	}
+}
