@@ -81,7 +81,11 @@ func (w *waste) tooMuch(now time.Time, size int64) bool {
 	if w.allowed.AllowN(now, int(min(size, int64(w.allowed.Burst())))) {
 		return false
 	}
-	if now.Sub(w.seen) > longPause+mostHold { // a shorter lull may be of senders that were told to wait
+	pause := retryAfter
+	if w.seen.Sub(w.began) >= leastFlood {
+		pause = longPause
+	}
+	if now.Sub(w.seen) > pause+mostHold { // a shorter lull may be of senders that were told to wait
 		w.began = now
 	}
 	w.seen = now
