@@ -11,6 +11,8 @@
 **Fix.** While a region stores slim spans, an edge counts the bytes of the bodies that it refuses. Once they have passed 1 MiB a second for each core for 9 s, the excess is answered with `Retry-After: 20`.
 [The figures](../what-carrying-still-costs.md#floods) are with the design.
 
-**Cost.** An SDK that sends over HTTP drops a batch that gets this answer, where it would have had one or two more tries. A sender that ignores `Retry-After` saves the edge nothing.
+At first, any two bursts under 24 s apart counted as one flood. A model-run tester sent one every 15 s, and Go's SDKs gave up 30,210 spans where they had given up 6,667. Until the long pause is in use, a lull of 6 s now ends a flood, and they gave up 5,643.
+
+**Cost.** After a long flood, bursts under 24 s apart keep the long pause going. An SDK that sends over HTTP drops a batch that gets this answer, where it would have had one or two more tries. A sender that ignores `Retry-After` saves the edge nothing.
 
 **Tests.** `TestOnlyALongFloodOfRefusedBodiesIsAskedToWaitForLonger` and `TestOnlyAFloodedRegionAsksForTheLongPause` in `internal/edge/intake`.

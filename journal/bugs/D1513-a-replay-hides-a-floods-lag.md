@@ -1,6 +1,6 @@
 # D1513: after a replay, an edge reported no lag for the rest of a flood
 
-**Status:** fixed.
+**Status:** partly fixed: a replay that begins with a longer lag still hides it.
 
 **Found by** a model, in the logs of a flood of three edges.
 
@@ -10,4 +10,6 @@
 
 **Fix.** While spans are slim, a replay also ends once its lag is under 35 s. From there on a lag cuts the limit, so the change itself cuts nothing.
 
-**Tests.** `TestAReplayDoesNotExcuseALagForTheRestOfAFlood` in `internal/edge/pace`. The flood of three edges was not run again.
+**What is left.** A model-run tester killed one of three edges at a lag of 78 s, in a flood of 50 times the steady load. The others reported no lag to the end, and doubled their intake. Data was over four minutes old, with this fix and without it, in one run each.
+
+**Tests.** None shows what is left. `TestAReplayDoesNotExcuseALagForTheRestOfAFlood` in `internal/edge/pace`. The flood of three edges was not run again.
