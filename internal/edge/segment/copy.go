@@ -198,7 +198,6 @@ func (c *localCopy) read(from, to int64) iter.Seq2[[]byte, error] {
 			return
 		}
 		defer f.Close()
-		f.Direct() // they were written past the page cache, and to fill that would cost more than the read
 		readRuns(f, c.id, from, to)(yield)
 	}
 }

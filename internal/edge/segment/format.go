@@ -13,7 +13,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/vfs"
 )
 
 // MaxFrame is the most bytes that one Append may add.
@@ -118,33 +117,33 @@ func intactPrefix(id ID, offset int64, b []byte) int {
 	return n
 }
 
-var readBuffers = sync.Pool{New: func() any { return new(vfs.DirectReader) }}
+var readBuffers = sync.Pool{New: func() any { return new([readAhead]byte) }}
 
 // readRuns yields the bytes [from, to) of a copy's file as runs of whole,
 // verified frames, each valid until the next. A bad frame, or the end of the
 // file, gives an error that wraps codec.ErrCorrupt.
 func readRuns(file io.ReaderAt, id ID, from, to int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		buffer := readBuffers.Get().(*vfs.DirectReader)
+		buffer := readBuffers.Get().(*[readAhead]byte)
 		defer readBuffers.Put(buffer)
 		for size := int64(readAhead); from < to; {
-			reader := buffer
-			if size > readAhead { // too much to keep
-				reader = new(vfs.DirectReader)
+			b := buffer[:min(readAhead, to-from)]
+			if size > readAhead {
+				b = make([]byte, size)
 			}
-			b, err := reader.Read(file, markSize+from, int(min(size, to-from)))
+			got, err := file.ReadAt(b, markSize+from)
 			if err != nil && !errors.Is(err, io.EOF) {
 				yield(nil, err)
 				return
 			}
-			switch n := intactPrefix(id, from, b); {
+			switch n := intactPrefix(id, from, b[:got]); {
 			case n > 0:
 				if !yield(b[:n:n], nil) {
 					return
 				}
 				from += int64(n)
 				size = readAhead
-			case err == nil && hasHeader(id, from, b) && frameSize(b) > int64(len(b)) && frameSize(b) <= to-from:
+			case got == len(b) && hasHeader(id, from, b) && frameSize(b) > int64(got) && frameSize(b) <= to-from:
 				size = frameSize(b)
 			default:
 				yield(nil, fmt.Errorf("%w: segment %s has no intact frame at offset %d", codec.ErrCorrupt, id, from))
