@@ -398,3 +398,7 @@ This run gives the manual its figures, with `check` on every region. Seven insta
 2. 83 one-core edges behind 20 Mbit/s: 1.5 million spans/s through a rolling restart, and then 2.5 million.
 3. The fat variant for five windows.
 4. Where does a small region break? Five 2-core edges take 500,000 spans/s of fleet while their leader dies, and four take the same with no fault. Another five take 650,000 and then 800,000, and five more take a workload in which one operation has 90% of the spans.
+
+## The sixteenth question, written before the sixteenth run
+
+Asks and answers now have a share of the link of their own, and segments are read through the page cache again. With fewer machines at once, and faster senders, do the twelve regions' calls stay under 180 s old, and how do the 83 edges do behind 20 Mbit/s?
