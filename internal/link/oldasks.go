@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/model/stitch"
 )
 
@@ -56,9 +57,10 @@ func (a *answerer) fetchOld(lane *Lane, r *Round, b *backlog) (bool, error) {
 		return len(left) == 0, nil
 	}
 	recent := *r
-	recent.Asks = map[string][]time.Time{}
+	recent.From, recent.Asks = Cursor{}, map[string][]time.Time{}
 	for region, windows := range r.Asks {
-		recent.Asks[region] = slices.DeleteFunc(slices.Clone(windows), func(w time.Time) bool { return r.isOld(region, w, length) })
+		recent.From[region] = clock.Later(r.From[region], b.answered[region]) // so each reply has only what the last one lacked
+		recent.Asks[region] = slices.DeleteFunc(slices.Clone(windows), func(w time.Time) bool { return recent.isOld(region, w, length) })
 	}
 	if err := a.reply(lane, &recent, b.asks, false); err != nil {
 		return false, err

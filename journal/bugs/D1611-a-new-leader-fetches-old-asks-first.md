@@ -12,6 +12,8 @@ After 15 minutes of such load there are about 190, which by arithmetic take two 
 **Fix.** A shipper that cannot fetch the old asks in 2 s first answers those of the newest windows, which have nearly all parents, in a reply that moves no cursor. It then fetches the old ones for 10 s at a time, and answers each newer window in between.
 The windows stay marked until the whole reply has come. It costs a second search and reply for those windows.
 
+At first each such reply repeated the earlier ones. They grew from 3 to 12 MB and left little of the link for old asks, so the whole reply came after almost five minutes. Each now has only the windows that are new.
+
 **Not chosen.** Storing the asks in the region would need 20 MB a minute on three disks, and a rule for deleting them. Asking only for the parents that are still missing would stop a likelier parent from replacing an earlier one.
 
 **Tests.** `TestANewShipperAnswersRecentAsksBeforeItHasTheOldOnes` in `internal/center/query`. Without the fix, the newest window's anchors come after all 24 parts of old asks.
