@@ -203,13 +203,9 @@ func (x *Index) FindLegacy(k Key, end int64, arrival time.Duration) Verdict {
 	return x.inFiles(files, k.fingerprint.Hash, k, arrival)
 }
 
-// Find is Add of a profile, except that it records nothing, and looks only within the horizon.
+// Find is Add of a profile, except that it records nothing.
 func (x *Index) Find(k Key, arrival time.Duration) Verdict {
-	if x.uncommitted(k.fingerprint.Hash, k) {
-		return Duplicate
-	}
-	young := slices.DeleteFunc(slices.Clone(x.holdersOf(k).files), func(f *file) bool { return arrival > f.Until })
-	return x.inFiles(young, k.fingerprint.Hash, k, arrival)
+	return x.FindSpan(k.fingerprint.Hash, k, arrival)
 }
 
 // MayFollowRelease reports whether data that an earlier release took may still be unread. That release's

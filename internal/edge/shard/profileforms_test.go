@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"testing/synctest"
 
 	"go.opentelemetry.io/collector/pdata/pprofile"
@@ -204,6 +205,21 @@ func TestAnOTLPSampleCountsOnceHoweverItIsEncodedBatchedOrSplit(t *testing.T) {
 		if r.samples != want {
 			t.Errorf("seed %d: %d samples count, of %d", seed, r.samples, want)
 		}
+	}
+}
+
+// L1622: a window is marked only once its fingerprints have gone, so until then they must serve every form.
+func TestTheOtherHalfOfAProfileIsKnownForAsLongAsItsFingerprintsAreKept(t *testing.T) {
+	m := measurement{service: "shop", start: epoch, samples: []measured{{"main a", "0", 2, 0}}}
+	random, r := rand.New(rand.NewPCG(1, 1)), newProfileRegion(t)
+	r.export(intake.Config{}, m.encode(random, []string{"samples"}))
+	for _, a := range r.shards {
+		committed := &rig{a: *a}
+		committed.commit()
+		a.index, a.accepting = committed.a.index, 2*time.Hour // an hour past the file's horizon
+	}
+	if r.export(intake.Config{}, m.encode(random, []string{"cpu"})); r.samples != 2 {
+		t.Errorf("%d samples count, of 2", r.samples)
 	}
 }
 
