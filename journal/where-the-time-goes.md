@@ -399,6 +399,98 @@ This run gives the manual its figures, with `check` on every region. Seven insta
 3. The fat variant for five windows.
 4. Where does a small region break? Five 2-core edges take 500,000 spans/s of fleet while their leader dies, and four take the same with no fault. Another five take 650,000 and then 800,000, and five more take a workload in which one operation has 90% of the spans.
 
-## The sixteenth question, written before the sixteenth run
+## The fifteenth run, at 3bb4f9ed
 
-Asks and answers now have a share of the link of their own, and segments are read through the page cache again. With fewer machines at once, and faster senders, do the twelve regions' calls stay under 180 s old, and how do the 83 edges do behind 20 Mbit/s?
+There were 218 VMs with 678 cores. The hosts withheld 5 to 9% on average, and about a third of one edge.
+
+### Twelve regions
+
+The table covers the first eight of ten whole windows. Operators asked from the second on, and the leader died just before the eighth was sealed.
+**Counts showed at 114 s in the median, and 147 s at worst, for a limit of 97. But calls were joined at 140 to 304 s, where 180 is the target.** No window was coarsened, and one region refused 51 requests.
+
+| | First run | Eleventh | Now | The limit |
+|---|---|---|---|---|
+| Edges, and center nodes | 2 and 4 cores | 4 and 8 | 4 and 8 | |
+| From the seal to the commit, median | 44 s | 10.4 s | 9.2 s | 0.2 s |
+| From the commit until counts show, between the medians | 27 s | 21.8 s | 24.5 s, beside operators | 16.6 s |
+| The age of joined calls | not measured | 300 to 480 s, and rising | 140 to 304 s | about 105 s: the counts' limit, 6 s for eleven asks on the link, and 2 s for a reply |
+| The edges' CPU, a span | 10,048 ns | 8,177 ns | 8,270 ns | 2,260 ns |
+| An acknowledgement in a sender's median second, p50 and p99 | 61 and 1,080 ms | 31 and 77 ms | 26 and 61 ms | about 5 ms |
+
+The edges' CPU did not fall here, though [it did on one machine](#an-edges-cpu). The hosts differ from run to run, the eleventh run's regions hardly answered asks, and a beat that is late now [shortens](bugs/D1510-the-beat-ignores-late-answers.md). We did not tell those apart.
+
+| Machines | The node's CPU, ns a span | Bytes sent a span | Median and busiest machine | Peak memory, MiB | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 60 of role edge | 8270 | 304 | 37%, 82% | 7025 | 16% | 4% | 13% | 1% | 6% | 59% |
+| 7 of role center | 3477 | 63 | 51%, 63% | 14122 | 32% | 6% | 7% | 0% | 5% | 50% |
+
+| Phase | Parts | Half, 90% and the last had finished, by the window's age in s | A part took: median, 90%, longest | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Shards seal | 479 | 80.6, 81.1, 96.0 | 0.6, 1.1, 16.0 | 26% | 4% | 11% | 1% | 6% | 52% |
+| Owners merge their slots | 479 | 85.6, 87.5, 106.4 | 4.9, 6.3, 14.0 | 45% | 11% | 23% | 1% | 7% | 13% |
+| Owners encode them | 479 | 86.3, 88.7, 107.0 | 0.3, 0.5, 6.8 | 28% | 7% | 17% | 1% | 5% | 42% |
+| The leader checks and commits | 96 | 89.2, 93.4, 112.4 | 2.6, 4.5, 6.2 | 27% | 10% | 17% | 1% | 7% | 39% |
+| The model crosses, and a center node prepares it | 96 | 110.6, 127.6, 144.2 | 20.6, 34.3, 49.8 | 59% | 7% | 7% | 0% | 6% | 19% |
+| That node applies it | 96 | 113.7, 130.7, 147.2 | 2.8, 4.9, 11.5 | 38% | 11% | 14% | 0% | 7% | 30% |
+
+| The slowest tenth of parts | Most often on | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|
+| Shards seal | r2-edge-3 (8), r2-edge-4 (7), r2-edge-2 (6), r11-edge-5 (5), r2-edge-5 (5) | 30% | 6% | 14% | 2% | 10% | 39% |
+| Owners merge their slots | r1-edge-1 (6), r1-edge-2 (4), r1-edge-3 (4), r1-edge-4 (4), r1-edge-5 (3) | 38% | 11% | 21% | 1% | 14% | 16% |
+| Owners encode them | r8-edge-4 (4), r1-edge-1 (2), r11-edge-1 (2), r11-edge-2 (2), r11-edge-3 (2) | 34% | 14% | 19% | 1% | 6% | 27% |
+| The leader checks and commits | r8-edge-3 (5), r1-edge-3 (1), r11-edge-2 (1), r2-edge-4 (1), r5-edge-3 (1) | 27% | 12% | 17% | 1% | 19% | 23% |
+| The model crosses, and a center node prepares it | center-2 (3), center-5 (3), center-1 (2), center-6 (1) | 55% | 9% | 8% | 0% | 16% | 13% |
+| That node applies it | center-2 (5), center-1 (3), center-5 (1) | 36% | 10% | 12% | 0% | 26% | 17% |
+
+**Why the last were last.** The region's phases have a tail of 19 s. The last to seal were mostly in the two regions whose senders had fallen behind and sent late spans, and the last to commit were machines of which 19% was withheld.
+The longer tail, of 17 s and from a 90% that is itself late, is at the center: two nodes had two regions each, operators, and 16 to 26% withheld. The machines were otherwise half idle.
+
+**Why the joins were late.** We took a window's calls for joined once a region had under 40,000 left without a caller, of about 190,000. The polls ended before the tenth window had got that far everywhere. In the first two windows it took 140 to 150 s. The rest came at 205 to 225 s, in part since one sender was up to 77 s behind.
+From the third window on, some region delivered after 125 s, and its asks and answers then waited behind the next models ([D1612](bugs/D1612-keys-wait-behind-the-next-model.md)). After the leader's death, its region's early replies repeated each other ([D1611](bugs/D1611-a-new-leader-fetches-old-asks-first.md)). Both are changed since, and neither change has run at this size.
+
+**What was checked.** Eleven regions' totals at the center equalled what was acknowledged, to the span. The twelfth had 35,500 more, and had also been sent the planted failures, which we did not count. That is 3.7 billion spans in all.
+`check` had no verdict when we gave the machines back: it waits for as long as a few calls are missing from a marked window, and I had given it eight minutes.
+
+| The operators, p50 and p99 | With no fault | From the deaths on | Target |
+|---|---|---|---|
+| One service | 73 ms; 1.5 s | 121 ms; 2.2 s | 100 ms |
+| 20 traces | 344 ms; 3.5 s | 425 ms; 5.9 s | 500 ms |
+| All services | 156 ms; 16 s | 618 ms; 197 s, with 149 moves to another node | 500 ms |
+
+No request failed in the end, and a live rule saw all 20 failures within 15 s.
+
+### Where a region breaks
+
+| Region | What happened | Cause |
+|---|---|---|
+| Five 8-core edges, fat | Five windows were unflagged, at 98 to 103 s and 15,800 ns a span. It passed `check` | It did not break. The machines were 62% idle |
+| Five 2-core edges, 500,000 spans/s of fleet | Unflagged at 122 s, until the leader died. Data was then 207 and 204 s old, and the region pushed back and only counted some traces. It passed `check` on all but data age | The machines were 24% idle in the first three windows, and the tunnels took as much. The four that were left took 64 s to replay and seal, and 36 more to merge |
+| Four of those, with no fault | It took every span, but only counted 73% or more of them, at 99 to 154 s. It passed `check` | So the clean capacity lies between 50,000 and 62,500 spans/s a core, on these machines |
+| Five of those, at 650,000 and then 800,000 | It took every span and only counted nearly all, at 99 to 136 s. Its `check` had not ended | Counts stay fresh at 1.6 times the clean rate. We did not find the rate at which they do not |
+| Five of those, with one operation in 90% of the spans | It pushed back from the first window, took 437,000 spans/s at first, and was up to 182 s old. `check` passed | A span took 11,700 ns, a model had 62 MB, and the merge took 36 to 46 s. We have no profile of it |
+| 83 one-core edges, 1.5 million, behind 20 Mbit/s | **Every window was flagged, and data was 151 to 290 s old.** It pushed back from the fourth window. It passed `check` on all but data age | The model does not fit half of the link ([D1613](bugs/D1613-a-large-region-behind-20-mbit.md)). Two replays ended 32 and 64 s after their seals, where the thirteenth run's seals took 7 s at most |
+| Then 2.5 million | It was still behind, took about a quarter of that, and only counted most of it | This says nothing of its capacity |
+
+## The sixteenth question, which is not answered
+
+Asks and answers now have a share of the link of their own, early replies repeat nothing, and segments are read through the page cache again. With fewer machines at once, do the twelve regions' calls stay under 180 s old, and how do the 83 edges do behind 20 Mbit/s?
+We asked for machines twice, and none could be started.
+
+## An edge's CPU
+
+BENCH
+
+Each part has its own journal: [intake](from-bytes-to-records.md), [the shard](what-a-shard-still-costs.md), [the owners](owners-cost.md), [profiles](profile-names.md), and [sockets and disks](what-carrying-still-costs.md).
+The center's are [a model's CPU](center-cpu.md) and [queries](queries-on-seven-nodes.md), and that of a large region is [many small edges](many-small-edges.md).
+
+## What stands in the way now
+
+| Gap | The measurement that shows it | What to try |
+|---|---|---|
+| Joined calls, at 136 s at best for a target of 120 | They wait for the last of twelve regions, and then for 13 s of asks and replies and a step of 5 s. With counts at 100 s at best, 120 needs all of that to take 20 | A pacer for each direction of the link, so that asks cross beside the models. Send a window's ask before its model |
+| The asks of 15 minutes | They are about 1.3 MB each, so twelve regions' take about 250 MB, by arithmetic. An edge of 4 GiB keeps 256 MB of them. No run has lasted 15 windows | Keep them on the leader's disk |
+| An edge's CPU | The profile of every stage is flat. With idle neighbours the walk and the record take 510 ns, where the kernel takes 480, and with busy ones 1,340. A shard whose tables fit the cache still takes two thirds of its time. Without any bounds check the merge is 4% faster | Pass writers' codes through to the owners, for at most 250 ns. One thread for all of the log's waits, for at most 300. A model that counts less |
+| A death among five 2-core edges | 64 s to replay and seal, on machines that were only 24% idle | Nothing but less CPU, or a sixth edge |
+| One operation with most spans | 11,700 ns a span, and a merge of 36 to 46 s on five 2-core edges | Profile it. One service is one slot, and so one core |
+| 83 edges behind 20 Mbit/s | Unflagged, a model takes 81 to 85 MB of the link, and may take 73 | About 14% of it is hashes of ids that no table keeps |
+| Queries at the center | A p99 of 1.5 s for one service, and 16 s for all | Ask each node once for all of a query's small reads. Keep the totals of all services on one node |

@@ -12,6 +12,8 @@
 
 **Tried first.** I let all calls save for two windows. `TestModelsGoBeforeTheLane` then failed, since recalls could take 40% of a small model's time.
 
+The fix has not run at full size, so the age of joined calls stays among the known issues, as D563.
+
 **Not built.** The pacer counts both directions together, though asks come down while models go up. A pacer for each direction would let a late region fetch all its asks beside its own model. It must then allow for the acknowledgements of each direction in the other.
 
 **Tests.** `TestAnswersForKeysPassAModelOnlyWithinTheirShare` in `internal/link`. Without the savings, its reply takes 35 s, where it may take 6.
