@@ -38,7 +38,7 @@ That is 34 for each commit. At 25 ms and 500,000 spans/s, each one that could be
 | Change | Gain | Method |
 |---|---|---|
 | The ring's next file takes over the memory of the last one's terms, unless a search has them. Its buckets get their room at once, and both indexes are encoded in one reused buffer | The ring's writer went from 124 to 91 ns a span on reference, and from 160 to 131 on fleet | One pair each of regions side by side, at 100,000 spans/s for 45 s, with their data in memory |
-| Other nodes' copies of fingerprints are written past the page cache | A megabyte takes 213 to 377 µs, and took 518 to 859. That is about 9 ns a span. On newly started VMs, cached writes of all stored files took 190 ns, of which these are about a third | One thread's CPU time for 64 MiB on a real disk, four times each in turn |
+| Other nodes' copies of fingerprints are written past the page cache. [Taken out again](what-carrying-still-costs.direct-copies.patch), as a suspect in [D1614](bugs/D1614-slow-acknowledgements-on-a-shared-disk.md) | A megabyte takes 213 to 377 µs, and took 518 to 859. That is about 9 ns a span. On newly started VMs, cached writes of all stored files took 190 ns, of which these are about a third | One thread's CPU time for 64 MiB on a real disk, four times each in turn |
 | Segments are read past the page cache. [Taken out again](what-carrying-still-costs.direct-reads.patch): replays among 83 edges were far slower in the one run with it than in the one without, though their links and hosts differed too | Not measured again. b28d206d had this, and its edges' reads fell from 2.6% of their CPU to 0.6% on separate machines. It matters only while a shard lags by over 3 s | |
 
 The last had been lost in a port, like [the beat's guard](bugs/D1510-the-beat-ignores-late-answers.md). Both showed as code that only tests called. The guard costs CPU where commits are late.

@@ -446,7 +446,7 @@ The edges' CPU did not fall here, though [it did on one machine](#an-edges-cpu).
 The longer tail, of 17 s and from a 90% that is itself late, is at the center: two nodes had two regions each, operators, and 16 to 26% withheld. The machines were otherwise half idle.
 
 **Why the joins were late.** We took a window's calls for joined once a region had under 40,000 left without a caller, of about 190,000. The polls ended before the tenth window had got that far everywhere. In the first two windows it took 140 to 150 s. The rest came at 205 to 225 s, in part since one sender was up to 77 s behind.
-From the third window on, some region delivered after 125 s, and its asks and answers then waited behind the next models ([D1612](bugs/D1612-keys-wait-behind-the-next-model.md)). After the leader's death, its region's early replies repeated each other ([D1611](bugs/D1611-a-new-leader-fetches-old-asks-first.md)). Both are changed since, and neither change has run at this size.
+From the third window on, some region delivered after 125 s, and its asks and answers then waited behind the next models ([D1612](bugs/D1612-keys-wait-behind-the-next-model.md)). After the leader's death, its region's early replies repeated each other ([D1611](bugs/D1611-a-new-leader-fetches-old-asks-first.md)). Both were changed for the next run.
 
 **What was checked.** Eleven regions' totals at the center equalled what was acknowledged, to the span. The twelfth had 35,500 more, and had also been sent the planted failures, which we did not count. That is 3.7 billion spans in all.
 `check` had no verdict when we gave the machines back: it waits for as long as a few calls are missing from a marked window, and I had given it eight minutes.
@@ -471,14 +471,67 @@ No request failed in the end, and a live rule saw all 20 failures within 15 s.
 | 83 one-core edges, 1.5 million, behind 20 Mbit/s | **Every window was flagged, and data was 151 to 290 s old.** It pushed back from the fourth window. It passed `check` on all but data age | The model does not fit half of the link ([D1613](bugs/D1613-a-large-region-behind-20-mbit.md)). Two replays ended 32 and 64 s after their seals, where the thirteenth run's seals took 7 s at most |
 | Then 2.5 million | It was still behind, took about a quarter of that, and only counted most of it | This says nothing of its capacity |
 
-## The sixteenth question, which is not answered
+## The sixteenth question, written before the sixteenth run
 
 Asks and answers now have a share of the link of their own, early replies repeat nothing, and segments are read through the page cache again. With fewer machines at once, do the twelve regions' calls stay under 180 s old, and how do the 83 edges do behind 20 Mbit/s?
-We asked for machines twice, and none could be started.
+No machines could be started at our first two tries, so there was time only for the twelve regions.
+
+## The sixteenth run, at 8e59a5a2
+
+There were 81 VMs with 400 cores, and the fifteenth run's schedule. **The regions took 6 million spans/s for ten windows, with none coarsened, and each region's total at the center was exactly what it had acknowledged:** 3,690,625,221 spans in all. One region refused 344 requests for 3 s. `check` had not ended when this was written.
+
+| Age in s, for the median region and the last | Seven windows with no fault | The leader's death | The center node's | The next window | Target | Limit |
+|---|---|---|---|---|---|---|
+| Counts | 107 to 116; 116 to **129** | 117; 129 | 123; 147 | 121; 128 | 120, or 180 with a fault | 97 |
+| Calls joined, but for 2,000 of a region's 220,000 | **143 to 153; 143 to 158** | **188; 203** | **183; 222** | 158; 163 | The same | about 105 |
+
+So the joins no longer fall behind, and recover one window after the deaths, but miss both targets. The table covers the seven windows with no fault, of which all but the first had operators.
+
+| Machines | The node's CPU, ns a span | Bytes sent a span | Median and busiest machine | Peak memory, MiB | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 60 of role edge | 7417 | 303 | 28%, 85% | 6975 | 15% | 4% | 9% | 1% | 4% | 67% |
+| 7 of role center | 3520 | 55 | 50%, 70% | 14125 | 32% | 6% | 6% | 0% | 5% | 51% |
+
+| Phase | Parts | Half, 90% and the last had finished, by the window's age in s | A part took: median, 90%, longest | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Shards seal | 420 | 80.5, 80.9, 84.3 | 0.5, 0.9, 4.3 | 25% | 4% | 8% | 1% | 5% | 58% |
+| Owners merge their slots | 420 | 84.6, 86.5, 98.8 | 3.8, 5.2, 16.0 | 48% | 12% | 19% | 1% | 7% | 14% |
+| Owners encode them | 420 | 85.1, 88.2, 100.4 | 0.2, 0.4, 2.0 | 27% | 7% | 13% | 1% | 5% | 47% |
+| The leader checks and commits | 84 | 87.4, 92.8, 102.8 | 2.2, 3.5, 5.6 | 29% | 10% | 14% | 1% | 8% | 38% |
+| The model crosses, and a center node prepares it | 84 | 108.0, 117.4, 125.9 | 19.1, 29.6, 39.0 | 59% | 7% | 6% | 0% | 5% | 23% |
+| That node applies it | 84 | 110.7, 121.5, 129.4 | 2.3, 4.8, 8.2 | 32% | 13% | 13% | 1% | 9% | 32% |
+
+| The slowest tenth of parts | Most often on | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
+|---|---|---|---|---|---|---|---|
+| Shards seal | r1-edge-3 (6), r9-edge-4 (5), r4-edge-2 (4), r4-edge-3 (4), r6-edge-5 (4) | 23% | 6% | 6% | 2% | 27% | 36% |
+| Owners merge their slots | r9-edge-4 (6), r1-edge-3 (4), r2-edge-4 (3), r6-edge-1 (3), r6-edge-2 (3) | 32% | 11% | 11% | 1% | 22% | 23% |
+| Owners encode them | r1-edge-3 (6), r1-edge-2 (5), r1-edge-5 (5), r9-edge-4 (5), r1-edge-1 (4) | 22% | 8% | 10% | 2% | 25% | 34% |
+| The leader checks and commits | r1-edge-3 (6), r10-edge-3 (1), r4-edge-1 (1) | 28% | 11% | 10% | 2% | 35% | 15% |
+| The model crosses, and a center node prepares it | center-3 (4), center-2 (2), center-1 (1), center-6 (1) | 59% | 7% | 6% | 0% | 9% | 18% |
+| That node applies it | center-3 (7), center-7 (1) | 27% | 13% | 10% | 1% | 27% | 22% |
+
+The machines mostly waited. The last to seal, merge and commit were a few slower machines, and the longest tail is still the center's, where five nodes have two regions each.
+With no fault, the operators' p50 and p99 were 61 ms and 1.5 s for one service, 290 ms and 2.8 s for 20 traces, and 101 ms and 10 s for all services. No request failed.
 
 ## An edge's CPU
 
-BENCH
+The target is 1.45 times 0ab53f81's spans a CPU-second. **We have 1.08 by the medians, and 1.00 to 1.04 in the one pair whose host was quiet.** The release and 3d46f36c took turns on a 32-vCPU AMD EPYC VM, with `bench --rate 500000 --windows 1 --seed 77153`.
+To save time, reference and fleet ran side by side, on 16 cores each and one disk. That was a mistake, since it spoilt the acknowledgements of both builds. The release's first run of fleet did not carry the rate, and the other eleven passed `check`.
+
+| By run | Reference, 0ab53f81 | 3d46f36c | Fleet, 0ab53f81 | 3d46f36c |
+|---|---|---|---|---|
+| Edge CPU, ns a span | 8,919; 7,221; 6,681 | 6,710; 7,151; 6,426 | (10,285); 7,963; 7,388 | 7,220; 7,582; 7,359 |
+| Model, MB | 38.5; 38.8; 38.6 | 39.9; 43.2; 39.2 | (41.6); 41.8; 41.9 | 43.2; 46.4; 46.3 |
+| Worst data age, s | 119; 106; 111 | 109; 115; 109 | (123); 115; 114 | 113; 118; 117 |
+| Acknowledgement p99, ms | 1,204; 616; 474 | 1,492; 2,961; 2,843 | (1,366); 689; 488 | 1,482; 2,877; 2,746 |
+| Time that the host withheld, s | 243; 75; 3 | 18; 51; 3 | The same runs | |
+
+In the quiet pair of reference, the walk fell from 1,301 ns to 1,092, and gathering to merging from 2,691 to 2,381. Sockets and disks rose from 1,056 to 1,220, and the collector from 113 to 181. Inflating and profiles hardly changed, since the release does not search frames for credentials, and we do not know whether that machine ran the new inflater.
+
+**The new build's acknowledgements were up to six times slower there, and its models up to 11% larger** ([D1614](bugs/D1614-slow-acknowledgements-on-a-shared-disk.md)).
+
+Eight other variants ran likewise at 60,000 spans/s, or 25,000 for fat, with 250 services and windows of 20 s. By their medians, fat took half of the release's CPU, and six others 9 to 14% less. In the quiet pair those six took 2 to 13% less. Two runs of messy were cut off by our time limit, and the third, and one more by itself, passed.
+`fit`, `regenerate` and `inspect` on the four captures took 9% less to 11% more, with ranges that overlap. In the quiet pair the new build was the slower in 11 of 12.
 
 Each part has its own journal: [intake](from-bytes-to-records.md), [the shard](what-a-shard-still-costs.md), [the owners](owners-cost.md), [profiles](profile-names.md), and [sockets and disks](what-carrying-still-costs.md).
 The center's are [a model's CPU](center-cpu.md) and [queries](queries-on-seven-nodes.md), and that of a large region is [many small edges](many-small-edges.md).
@@ -487,7 +540,7 @@ The center's are [a model's CPU](center-cpu.md) and [queries](queries-on-seven-n
 
 | Gap | The measurement that shows it | What to try |
 |---|---|---|
-| Joined calls, at 136 s at best for a target of 120 | They wait for the last of twelve regions, and then for 13 s of asks and replies and a step of 5 s. With counts at 100 s at best, 120 needs all of that to take 20 | A pacer for each direction of the link, so that asks cross beside the models. Send a window's ask before its model |
+| Joined calls, at 136 s at best for a target of 120, and up to 222 s after a death | They wait for the last of twelve regions, and then for 13 s of asks and replies and a step of 5 s. With counts at 100 s at best, 120 needs all of that to take 20 | A pacer for each direction of the link, so that asks cross beside the models. Send a window's ask before its model |
 | The asks of 15 minutes | They are about 1.3 MB each, so twelve regions' take about 250 MB, by arithmetic. An edge of 4 GiB keeps 256 MB of them. No run has lasted 15 windows | Keep them on the leader's disk |
 | An edge's CPU | The profile of every stage is flat. With idle neighbours the walk and the record take 510 ns, where the kernel takes 480, and with busy ones 1,340. A shard whose tables fit the cache still takes two thirds of its time. Without any bounds check the merge is 4% faster | Pass writers' codes through to the owners, for at most 250 ns. One thread for all of the log's waits, for at most 300. A model that counts less |
 | A death among five 2-core edges | 64 s to replay and seal, on machines that were only 24% idle | Nothing but less CPU, or a sixth edge |

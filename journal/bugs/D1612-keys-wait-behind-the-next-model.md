@@ -12,7 +12,7 @@
 
 **Tried first.** I let all calls save for two windows. `TestModelsGoBeforeTheLane` then failed, since recalls could take 40% of a small model's time.
 
-The fix has not run at full size, so the age of joined calls stays among the known issues, as D563.
+In [the next run](../where-the-time-goes.md#the-sixteenth-run-at-8e59a5a2), on quieter hosts, calls were joined within 158 s until the faults. Their age after a death stays among the known issues, as D563.
 
 **Not built.** The pacer counts both directions together, though asks come down while models go up. A pacer for each direction would let a late region fetch all its asks beside its own model. It must then allow for the acknowledgements of each direction in the other.
 

@@ -17,4 +17,4 @@ One center node kept three regions with backlogs, and took 55 to 215 s for each 
 The third region had most likely left its own node, which [D1550](D1550-a-region-stays-at-an-overloaded-node.md) fixes. [The journal](../queries-on-seven-nodes.md#where-regions-deliver) says why the order of models was left as it is.
 
 **With more cores.** Seven 8-core center nodes and five 4-core edges a region kept counts [under 150 s old](../where-the-time-goes.md#the-fifteenth-run-at-3bb4f9ed), through both deaths. Joined calls were up to 304 s old in that run, and up to 151 s in a shorter one with no fault.
-[D1610](D1610-joins-fall-behind-on-many-center-nodes.md) to [D1612](D1612-keys-wait-behind-the-next-model.md) are what we changed for them, and the last changes have not run at that size. Five 2-core edges were still 207 s old after their leader's death.
+[D1610](D1610-joins-fall-behind-on-many-center-nodes.md) to [D1612](D1612-keys-wait-behind-the-next-model.md) are what we changed for them, after which they were [at most 158 s old with no fault, and 222 s after the deaths](../where-the-time-goes.md#the-sixteenth-run-at-8e59a5a2). Five 2-core edges were still 207 s old after their leader's death.

@@ -16,14 +16,13 @@ type Appender struct {
 	file File
 	buf  []byte // the file from base on
 	base int64
-	head []byte // the blocks that the file started with, as they were last written
+	head []byte // the first block, as it was last written
 }
 
-// NewAppender takes over the writing of f, which holds no more than start.
+// NewAppender takes over the writing of f, which holds start, less than a block.
 func NewAppender(f File, start []byte) *Appender {
 	f.Direct()
-	head := (len(start) + Block - 1) &^ (Block - 1)
-	a := &Appender{file: f, head: aligned(head)[:head]}
+	a := &Appender{file: f, head: aligned(Block)}
 	copy(a.Extend(len(start)), start)
 	return a
 }
@@ -100,8 +99,8 @@ func aligned(n int) []byte {
 
 // WriteStart overwrites the bytes that the file started with. It must follow a Flush.
 func (a *Appender) WriteStart(start []byte) error {
-	if copy(a.head, start); a.base < int64(len(start)) {
-		copy(a.buf, start[a.base:])
+	if copy(a.head, start); a.base == 0 {
+		copy(a.buf, start)
 	}
 	_, err := a.file.WriteAt(a.head, 0)
 	return err
@@ -120,8 +119,8 @@ func (a *Appender) Flush(trailer []byte) error {
 	if _, err := a.file.WriteAt(blocks, a.base); err != nil {
 		return err
 	}
-	if a.base < int64(len(a.head)) {
-		copy(a.head[a.base:], blocks)
+	if a.base == 0 {
+		a.head = append(a.head[:0], blocks[:Block]...)
 	}
 	whole := len(a.buf) &^ (Block - 1)
 	a.base, a.buf = a.base+int64(whole), a.buf[:copy(a.buf, a.buf[whole:])]

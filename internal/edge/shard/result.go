@@ -84,7 +84,7 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 		staging.begin()
 		r.Fingerprints.Name = fingerprintsDir + name
 		// Any label keeps the file if it loses its name. The leader's receipt says what it is.
-		if r.Stored, err = n.store.StageOwn(ctx, r.Fingerprints.Name, o.fingerprints, []byte{}); err != nil {
+		if r.Stored, err = n.store.StageContent(ctx, r.Fingerprints.Name, o.fingerprints, []byte{}); err != nil {
 			w.checkScratch(err)
 			return Result{}, BlameDeferred(err, r)
 		}

@@ -155,8 +155,8 @@ func (c *copies) claim(id uint64) (release func()) {
 	}
 }
 
-// write makes a durable copy, unless there is one that is not suspect. For spare, see writeCopy.
-func (c *copies) write(o Object, t Ticket, content io.Reader, spare bool) error {
+// write makes a durable copy, unless there is one that is not suspect.
+func (c *copies) write(o Object, t Ticket, content io.Reader) error {
 	if !o.valid() {
 		return fmt.Errorf("%w: no file has that size", codec.ErrCorrupt)
 	}
@@ -168,7 +168,7 @@ func (c *copies) write(o Object, t Ticket, content io.Reader, spare bool) error 
 	if err := checkRoom(c.disk, o.diskSize()); err != nil {
 		return err
 	}
-	if err := writeCopy(c.disk, o, content, spare); err != nil {
+	if err := writeCopy(c.disk, o, content); err != nil {
 		if !had {
 			_ = c.disk.Remove(path(o.ID)) // it exists if only the directory's sync failed
 		}

@@ -71,65 +71,37 @@ func (o Object) appendSums(dst []byte, block int64, content []byte) []byte {
 	return dst
 }
 
-// writeCopy takes the content a piece at a time, and makes no file if that is not o's. A spare copy is not likely to be read soon.
-func writeCopy(disk vfs.FS, o Object, content io.Reader, spare bool) (err error) {
-	fill := fillCached
-	if spare && o.Size >= vfs.SyncEvery {
-		fill = fillDirect
-	}
+// writeCopy takes the content a piece at a time, and makes no file if that is not o's.
+func writeCopy(disk vfs.FS, o Object, content io.Reader) (err error) {
 	background.Do(func() { err = vfs.Replace(disk, path(o.ID), func(f vfs.File) error { return fill(f, o, content) }) })
 	return err
 }
 
-func fillCached(f vfs.File, o Object, content io.Reader) error {
+func fill(f vfs.File, o Object, content io.Reader) error {
 	pooled := fillBuffers.Get()
 	defer fillBuffers.Put(pooled)
-	room := func(n int) []byte { *pooled = reuse.Resize(*pooled, n); return *pooled }
-	head, err := o.receive(content, room, func(piece []byte, at int64) error {
+	*pooled = reuse.Resize(*pooled, int(min(o.Size, vfs.SyncEvery)))
+	head, hash, buffer := o.header(), xxh3.New(), *pooled
+	for at := int64(0); at < o.Size; at += vfs.SyncEvery {
+		piece := buffer[:min(o.Size-at, vfs.SyncEvery)]
+		if _, err := io.ReadFull(content, piece); err != nil {
+			return fmt.Errorf("receiving the content: %w", err)
+		}
+		_, _ = hash.Write(piece) // which never fails
+		head = o.appendSums(head, at/blockSize, piece)
 		_, err := f.WriteAt(piece, o.contentOffset()+at)
 		if err == nil && len(piece) == vfs.SyncEvery {
 			err = f.Sync()
 		}
-		return err
-	})
-	if err == nil {
-		_, err = f.WriteAt(head, 0)
-	}
-	return err
-}
-
-// fillDirect writes past the page cache, which takes less than half the CPU.
-func fillDirect(f vfs.File, o Object, content io.Reader) error {
-	out := vfs.NewAppender(f, make([]byte, o.contentOffset()))
-	defer out.Release()
-	head, err := o.receive(content, out.Extend, func([]byte, int64) error { return out.Flush(nil) })
-	if err == nil {
-		err = out.WriteStart(head)
-	}
-	if err == nil {
-		err = f.Truncate(o.diskSize())
-	}
-	return err
-}
-
-// receive reads each piece of o's content into memory that room gives, and passes it to write. It returns what precedes the content in a copy.
-func (o Object) receive(content io.Reader, room func(n int) []byte, write func(piece []byte, at int64) error) (head []byte, _ error) {
-	head, hash := o.header(), xxh3.New()
-	for at := int64(0); at < o.Size; at += vfs.SyncEvery {
-		piece := room(int(min(o.Size-at, vfs.SyncEvery)))
-		if _, err := io.ReadFull(content, piece); err != nil {
-			return nil, fmt.Errorf("receiving the content: %w", err)
-		}
-		_, _ = hash.Write(piece) // which never fails
-		head = o.appendSums(head, at/blockSize, piece)
-		if err := write(piece, at); err != nil {
-			return nil, err
+		if err != nil {
+			return err
 		}
 	}
 	if more, _ := content.Read(make([]byte, 1)); more > 0 || hash.Sum64() != o.Sum {
-		return nil, fmt.Errorf("%w: the content does not match its checksum", codec.ErrCorrupt)
+		return fmt.Errorf("%w: the content does not match its checksum", codec.ErrCorrupt)
 	}
-	return head, nil
+	_, err := f.WriteAt(head, 0)
+	return err
 }
 
 // readCopy returns n verified bytes at offset, which must lie within o. A read from

@@ -229,5 +229,5 @@ func (s *Store) fetchOrphan(ctx context.Context, o Orphan) error {
 	if err != nil {
 		return err
 	}
-	return s.copies.write(o.Object, Ticket{}, bytes.NewReader(content), false)
+	return s.copies.write(o.Object, Ticket{}, bytes.NewReader(content))
 }

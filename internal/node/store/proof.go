@@ -129,7 +129,7 @@ func (s *Store) mend(ctx context.Context, t task) error {
 		return err
 	}
 	s.copies.damaged.CompareAndSwap(false, !ruined(s.copies.failure(t.ID))) // the I/O error has not passed
-	if s.copies.write(t.Object, Ticket{}, bytes.NewReader(content), false) == nil {
+	if s.copies.write(t.Object, Ticket{}, bytes.NewReader(content)) == nil {
 		fetchedTotal.Inc()
 	} else if err := s.release(ctx, t, 1); err != nil {
 		return err

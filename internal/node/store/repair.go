@@ -220,7 +220,7 @@ func (r *repairer) obtain(ctx context.Context, t task) error {
 	if err != nil {
 		return err
 	}
-	if err = r.copies.write(t.Object, Ticket{}, bytes.NewReader(content), false); err == nil {
+	if err = r.copies.write(t.Object, Ticket{}, bytes.NewReader(content)); err == nil {
 		fetchedTotal.Inc()
 	}
 	return err

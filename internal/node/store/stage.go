@@ -23,7 +23,6 @@ const putPath, dropPath = "/store/put", "/store/drop"
 type putRequest struct {
 	Object
 	Ticket Ticket
-	Spare  bool `json:",omitempty"` // see writeCopy
 }
 
 // Stage copies data to this node and two others, and returns once two have synced
@@ -42,12 +41,7 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 
 // StageContent is StageLabelled for data that need not be in memory. The label may be nil.
 func (s *Store) StageContent(ctx context.Context, name string, data scratch.Content, label []byte) (Ref, error) {
-	return s.stage(ctx, name, data, label, rand.Uint64(), group.targets, false)
-}
-
-// StageOwn is StageContent for a file that other nodes seldom read. Their copies take less CPU, as they are not cached.
-func (s *Store) StageOwn(ctx context.Context, name string, data scratch.Content, label []byte) (Ref, error) {
-	return s.stage(ctx, name, data, label, rand.Uint64(), group.targets, true)
+	return s.stage(ctx, name, data, label, rand.Uint64(), group.targets)
 }
 
 // StageBeside stores only a label, on disks that have another staged file, unless that is nil. While it has a name,
@@ -58,19 +52,19 @@ func (s *Store) StageBeside(ctx context.Context, name string, label []byte, othe
 	}
 	return s.stage(ctx, name, nil, label, other.ID+1, func(g group, object uint64) []coord.Member { // see Store.other
 		return slices.DeleteFunc(g.targets(object), func(m coord.Member) bool { return !slices.Contains(other.Holders, m.ID) })
-	}, false)
+	})
 }
 
 // StageOnVoter is StageLabelled with one copy on a voter. So the file outlives all other nodes, as the group does.
 func (s *Store) StageOnVoter(ctx context.Context, name string, data, label []byte) (Ref, error) {
-	return s.stage(ctx, name, scratch.Content{scratch.Of(data)}, label, rand.Uint64(), group.voterFirst, false)
+	return s.stage(ctx, name, scratch.Content{scratch.Of(data)}, label, rand.Uint64(), group.voterFirst)
 }
 
 // KeepOrder has the staging of a labelled file wait a moment for its third copy.
 // A healthy disk then has its copies of all earlier files before it gets one of the next.
 func (s *Store) KeepOrder() { s.inOrder.Store(true) }
 
-func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, object uint64, place func(group, uint64) []coord.Member, own bool) (Ref, error) {
+func (s *Store) stage(ctx context.Context, name string, data scratch.Content, label []byte, object uint64, place func(group, uint64) []coord.Member) (Ref, error) {
 	if label != nil {
 		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
 		if s.owner != "" {
@@ -96,7 +90,7 @@ func (s *Store) stage(ctx context.Context, name string, data scratch.Content, la
 	if label != nil && s.inOrder.Load() {
 		awaited = wantedCopies
 	}
-	req := putRequest{ref.Object, ref.Ticket, own}
+	req := putRequest{ref.Object, ref.Ticket}
 	ended := make(chan struct{})
 	defer close(ended)
 	holders, err := hedgeUpTo(ctx, targets, wantedCopies, need, awaited, 5*patience(ref.Size), func(m coord.Member) (string, error) {
@@ -144,7 +138,7 @@ func (s *Store) put(m coord.Member, req putRequest, content scratch.Content) (st
 	ctx, cancel := context.WithTimeout(s.life, timeout(req.Size))
 	defer cancel()
 	if m.ID == s.cluster.Self().ID {
-		return onDisk(ctx, func() (string, error) { return m.ID, s.copies.write(req.Object, req.Ticket, data, false) })
+		return onDisk(ctx, func() (string, error) { return m.ID, s.copies.write(req.Object, req.Ticket, data) })
 	}
 	id, err := peer.CallUpload(ctx, s.node, m.Addr, putPath, req, data, req.Size)
 	return string(id), err
@@ -190,7 +184,7 @@ func (s *Store) servePut(ctx context.Context, req putRequest, data io.Reader) ([
 	if err := s.wait(ctx); err != nil {
 		return nil, err
 	}
-	return []byte(s.cluster.Self().ID), s.copies.write(req.Object, req.Ticket, data, req.Spare)
+	return []byte(s.cluster.Self().ID), s.copies.write(req.Object, req.Ticket, data)
 }
 
 // patience is how long a healthy node may take to send size bytes.

@@ -327,7 +327,7 @@ func FuzzDamagedCopy(f *testing.F) {
 	f.Fuzz(func(t *testing.T, size, offset uint16, damage []byte) {
 		disk, o, want := vfs.NewMem(), Object{ID: 7, Size: int64(size)}, content(int(size))
 		o.Sum = xxh3.Hash(want)
-		if err := errors.Join(disk.MkdirAll(dir), writeCopy(disk, o, bytes.NewReader(want), false)); err != nil {
+		if err := errors.Join(disk.MkdirAll(dir), writeCopy(disk, o, bytes.NewReader(want))); err != nil {
 			t.Fatal(err)
 		}
 		must(must(disk.Append(path(o.ID))).WriteAt(damage, int64(offset)))
