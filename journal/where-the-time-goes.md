@@ -480,12 +480,12 @@ No machines could be started at our first two tries, so there was time only for 
 
 There were 81 VMs with 400 cores, and the fifteenth run's schedule. **The regions took 6 million spans/s for ten windows, with none coarsened, and each region's total at the center was exactly what it had acknowledged:** 3,690,625,221 spans in all. One region refused 344 requests for 3 s. `check` had not ended when this was written.
 
-| Age in s, for the median region and the last | Seven windows with no fault | The leader's death | The center node's | The next window | Target | Limit |
+| Age in s, for the median region and the last | Seven windows with no fault | The window of both deaths | The next, when the center node returned | The one after | Target | Limit |
 |---|---|---|---|---|---|---|
 | Counts | 107 to 116; 116 to **129** | 117; 129 | 123; 147 | 121; 128 | 120, or 180 with a fault | 97 |
 | Calls joined, but for 2,000 of a region's 220,000 | **143 to 153; 143 to 158** | **188; 203** | **183; 222** | 158; 163 | The same | about 105 |
 
-So the joins no longer fall behind, and recover one window after the deaths, but miss both targets. The table covers the seven windows with no fault, of which all but the first had operators.
+So the joins no longer fall behind, and recover two windows after the deaths, but miss both targets. The table covers the seven windows with no fault, of which all but the first had operators.
 
 | Machines | The node's CPU, ns a span | Bytes sent a span | Median and busiest machine | Peak memory, MiB | Computing | In the kernel | Tunnels and interrupts | Waiting for a disk | Withheld | Idle |
 |---|---|---|---|---|---|---|---|---|---|---|
