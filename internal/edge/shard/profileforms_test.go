@@ -17,8 +17,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 	"testing/synctest"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/pprofile"
 
