@@ -39,3 +39,5 @@ Testers' scripts show known bugs on real processes, with 131 triggers in all. Mo
 | `drop_keys_old_spool`, `forget_large_center`, `shrink_running` | E13, A20 and G31, which were fixed after be46f6bf | Right |
 | `spool_alert` | It was not given the rules' file | Right, with it |
 | `voters_changed --shrink` | It did not run to its end. It starts one former voter of three, which [now waits](bugs/B14-stale-outlived.md) for a second | `voters/shrink_to_one`, which follows the present steps, is right |
+
+The release's `TestTheChecksumIsTheLibrarys` is now `TestTheChecksumsAreTheLibrarys` in `internal/base/crc`, where gzip's checksum and the segments' share their code.

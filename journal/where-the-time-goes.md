@@ -474,11 +474,11 @@ No request failed in the end, and a live rule saw all 20 failures within 15 s.
 ## The sixteenth question, written before the sixteenth run
 
 Asks and answers now have a share of the link of their own, early replies repeat nothing, and segments are read through the page cache again. With fewer machines at once, do the twelve regions' calls stay under 180 s old, and how do the 83 edges do behind 20 Mbit/s?
-No machines could be started at our first two tries, so there was time only for the twelve regions.
+No machines could be started at our first two tries, so the twelve regions ran alone, and the 83 edges afterwards.
 
 ## The sixteenth run, at 8e59a5a2
 
-There were 81 VMs with 400 cores, and the fifteenth run's schedule. **The regions took 6 million spans/s for ten windows, with none coarsened, and each region's total at the center was exactly what it had acknowledged:** 3,690,625,221 spans in all. One region refused 344 requests for 3 s. `check` had not ended when this was written.
+There were 81 VMs with 400 cores, and the fifteenth run's schedule. **The regions took 6 million spans/s for ten windows, with none coarsened, and each region's total at the center was exactly what it had acknowledged:** 3,690,625,221 spans in all. One region refused 344 requests for 3 s. **`check` passed in all twelve regions,** on everything but regenerated traces, which it was told to skip. None of 43 million cut calls was missing.
 
 | Age in s, for the median region and the last | Seven windows with no fault | The window of both deaths | The next, when the center node returned | The one after | Target | Limit |
 |---|---|---|---|---|---|---|
@@ -511,7 +511,12 @@ So the joins no longer fall behind, and recover two windows after the deaths, bu
 | That node applies it | center-3 (7), center-7 (1) | 27% | 13% | 10% | 1% | 27% | 22% |
 
 The machines mostly waited. The last to seal, merge and commit were a few slower machines, and the longest tail is still the center's, where five nodes have two regions each.
-With no fault, the operators' p50 and p99 were 61 ms and 1.5 s for one service, 290 ms and 2.8 s for 20 traces, and 101 ms and 10 s for all services. No request failed.
+With no fault, the operators' p50 and p99 were 61 ms and 1.5 s for one service, 290 ms and 2.8 s for 20 traces, and 101 ms and 10 s for all services. No request failed. From the deaths on, the p99 of all services was 65 s.
+
+### The 83 edges, at 0a9e5cee
+
+There were 88 VMs with 116 cores, and the fifteenth run's load and seed. **Behind 20 Mbit/s, the region kept every trace of 1.5 million spans/s, with data 131 to 150 s old, while ten edges restarted in turn.** It did not push back, and passed `check`.
+Every whole window was still flagged, since one service gave up the values that are shared within a trace. So the slow replays of the fifteenth run came from its reads past the page cache or from its hosts, and one run cannot say which.
 
 ## An edge's CPU
 
