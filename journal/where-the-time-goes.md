@@ -535,7 +535,18 @@ In the quiet pair of reference, the walk fell from 1,301 ns to 1,092, and gather
 
 **The new build's acknowledgements were up to six times slower there, and its models up to 11% larger** ([D1614](bugs/D1614-slow-acknowledgements-on-a-shared-disk.md)).
 
-Eight other variants ran likewise at 60,000 spans/s, or 25,000 for fat, with 250 services and windows of 20 s. By their medians, fat took half of the release's CPU, and six others 9 to 14% less. In the quiet pair those six took 2 to 13% less. Two runs of messy were cut off by our time limit, and the third, and one more by itself, passed.
+We then ran the reference workload alone, at 4f621a01 with the seed 31877. That VM had no AVX-512, so it used neither the new inflater nor the sieve's vectors. **By the medians that is 1.11 times the release's spans a CPU-second, and by the pairs 1.10 and 1.20.**
+The release's first run did not carry the rate, and does not count. We do not know why the new build's first run cost so much.
+
+| By run | 0ab53f81 | 4f621a01 |
+|---|---|---|
+| Edge CPU, ns a span | (7,185); 6,608; 6,684 | 7,386; 5,985; 5,549 |
+| Model, MB | (37.9); 39.4; 39.7 | 39.7; 39.4; 39.5 |
+| Worst data age, s | (169.5); 100.4; 100.3 | 102.0; 100.3; 99.6 |
+| Acknowledgement p99, ms | (426); 39; 39 | 40; 38; 38 |
+| Time that the host withheld, s | (1,910); 1; 1 | 4; 1; 2 |
+
+Eight other variants took turns with the release at 60,000 spans/s, or 25,000 for fat, with 250 services and windows of 20 s. By their medians, fat took half of the release's CPU, and six others 9 to 14% less. In the quiet pair those six took 2 to 13% less. Two runs of messy were cut off by our time limit, and the third, and one more by itself, passed.
 `fit`, `regenerate` and `inspect` on the four captures took 9% less to 11% more, with ranges that overlap. In the quiet pair the new build was the slower in 11 of 12.
 
 Each part has its own journal: [intake](from-bytes-to-records.md), [the shard](what-a-shard-still-costs.md), [the owners](owners-cost.md), [profiles](profile-names.md), and [sockets and disks](what-carrying-still-costs.md).
